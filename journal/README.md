@@ -282,8 +282,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The wall clock only names times, and ages use the monotonic one](a-stepped-clock-at-the-gateway.md)
 - [A node stamps after the latest message that it has shown](a-reply-before-its-question.md)
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
-- [A retry with a wrong time begins again if its group changes](a-wild-retry-in-a-changing-group.md)
-- [A try is void only if no absent disk can hold it](a-void-try-that-came-back.md)
+- [The node stamps, clients number their publishes, and no try is called void](the-node-stamps.md)
+- [A cursor speaks for one try of a message](a-cursor-speaks-for-one-try.md)
 
 ## The gateway
 
@@ -301,12 +301,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 ## Clients
 
-- [Clients keep a sender's order by stamps](order-across-retries.md)
 - [A message that may be stored never gets a new stamp](a-lapsed-stamp.md)
-- [Stamps are renewed in order](renewed-stamps-out-of-order.md)
-- [That holds after a sleep too](the-rust-client-after-a-sleep.md)
-- [Stamps ignore the device's wall clock](the-devices-clock.md)
-- [Clients keep two bounds on the node's clock](a-greeting-that-waited.md)
 - [A step of the node's clock greets every client](a-step-forward-and-idle-connections.md)
 - [Clients drop repeats of a topic's last minute](repeats-past-the-clients-memory.md)
 - [A resume has no deadline of its own](resumes-that-wait-their-turn.md)
@@ -730,3 +725,4 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [copies-are-not-late](copies-are-not-late.md), [late-messages-across-chapters](late-messages-across-chapters.md), [a-message-that-came-round-by-a-spare](a-message-that-came-round-by-a-spare.md), [after-through-a-fast-topic](after-through-a-fast-topic.md), [a-named-message-that-was-retried](a-named-message-that-was-retried.md), [two-kinds-of-named-message](two-kinds-of-named-message.md), [a-named-message-known-by-its-copies](a-named-message-known-by-its-copies.md), [a-named-message-that-too-few-saw](a-named-message-that-too-few-saw.md), [an-answer-that-left-something-behind](an-answer-that-left-something-behind.md) | [a-trail-for-irc](a-trail-for-irc.md) |
 | [promise-verdicts-at-e737e50f](promise-verdicts-at-e737e50f.md), [promise-verdicts-at-378000fb](promise-verdicts-at-378000fb.md) | [promise-verdicts](promise-verdicts.md) |
 | [a-killed-start-hides-an-old-log](a-killed-start-hides-an-old-log.md) | [the-logs-end-is-noted-beside-it](the-logs-end-is-noted-beside-it.md) |
+| [order-across-retries](order-across-retries.md), [renewed-stamps-out-of-order](renewed-stamps-out-of-order.md), [the-rust-client-after-a-sleep](the-rust-client-after-a-sleep.md), [the-devices-clock](the-devices-clock.md), [a-greeting-that-waited](a-greeting-that-waited.md), [a-wild-retry-in-a-changing-group](a-wild-retry-in-a-changing-group.md), [a-void-try-that-came-back](a-void-try-that-came-back.md) | [the-node-stamps](the-node-stamps.md) |

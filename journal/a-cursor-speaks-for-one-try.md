@@ -1,0 +1,29 @@
+# A cursor speaks for one try
+
+**Problem.** A reader that began between a failed try and its retry missed the retry: 69 of 160 in `resumed_stream_misses_retry`, and 19 of 20 in `live_stream_misses_retry_after_crash`. Now none does.
+
+**Causes.** A cursor took its own key, and the messages of its digest, for read. But a new stream's cursor has passed what went by before it, and so has any cursor of a shared stream for one who joins.
+The digest was the variant with another message in between. After a restart, the origin told a retry by a stamp from before the start, and a stamp may lie ahead. Now the gateway says so, in `Command::Retry`.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| begin a new stream's cursor just after the last key | It misses the digest, and those who join a shared stream. |
+| a flag or a time in the cursor | All who share a stream get the same cursors, so the flag would always be set. Nodes of 0.4.0 refuse a longer cursor. |
+| take an arrival near the message's stamp for a first try | A guess, which a fast clock defeats. |
+| keepers mark a retry's arrivals | It needs no further round, but mends nothing until origins and keepers have upgraded, and a stamp need not say that it is a first try. |
+| **the cursor's claim counts once a keeper dates the try that it passed** | Chosen. A publish over 5 s after that arrival, or after a copy, is given. It mends old cursors too. |
+
+**Cost.** A resume from an event's cursor asks one more keeper, once. If that was the root and is down, the last messages come again.
+A test demanded that they do not (`a_message_that_was_acknowledged_brings_no_warning…`, with the root down), and now expects the repeat: the other keepers' lists are those of a retry that went past the root.
+For 5.5 s after a start, a stamp that is not called a first try waits.
+
+## What the trials found
+
+They now begin readers between tries, owe them the retry, and resume from the middle of streams and pages. Two of the 160 fixed seeds then failed. Both causes were read from traces.
+
+| seed | cause | fix |
+|---|---|---|
+| 55 | A failed try was carried from its chapter to its home, where it arrived like a publish. The retry came 4.3 s later, and so did not arrive anew. | What is carried arrives as a copy. |
+| 910862 | A new stream dates all that went by at its own start, so a retry 3.8 s after that passed for the same try. | A publish counts as a retry from 1 s after the start. |
+
+**What is left,** by reading. Within that second the stream relies on its root, which knows the true times. A relay that passes a stream on dates what went by in the same way, with all 5 s.
