@@ -29,10 +29,6 @@ impl ArrivalClock {
         }
     }
 
-    pub fn for_publish(&mut self, now: Instant) -> Stamp {
-        self.next(now, Came::Published)
-    }
-
     /// The arrival of a copy that came to its source `age` ago.
     pub fn for_copy(&mut self, now: Instant, age: Duration) -> Stamp {
         let back = age.saturating_sub(ARRIVAL_SPREAD);
@@ -66,7 +62,7 @@ mod tests {
             let old = clock.for_copy(now, Duration::from_secs(rng.u64(16..99)));
             assert!(Came::of(old) == Came::Backdated && last - old > store::REARRIVAL);
             let (arrival, came) = match rng.bool() {
-                true => (clock.for_publish(now), Came::Published),
+                true => (clock.next(now, Came::Published), Came::Published),
                 false => (clock.for_copy(now, Duration::from_secs(rng.u64(..=15))), Came::Copied),
             };
             assert!(Came::of(arrival) == came && arrival > last);

@@ -337,7 +337,10 @@ impl Writes {
         duty.arrived = self.clock.read(now.instant);
         self.duties.push_back(duty);
         for (count, record) in (1..).zip(bundle.iter().cloned()) {
-            let arrived = self.clock.for_publish(now.instant);
+            // Its sender cannot know when it was carried, so a retry must arrive anew however soon it comes.
+            let came =
+                if bundle.is_carried() { store::Came::Copied } else { store::Came::Published };
+            let arrived = self.clock.next(now.instant, came);
             let stored_at = retention.stamp(now, duty.arrived, record.sent_at())
                 + retention.head_start(record.topic());
             // An import must not make a message outlive what came after it, such as its deletion.

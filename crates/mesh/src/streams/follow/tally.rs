@@ -25,6 +25,10 @@ const MOMENT: Duration = Duration::from_secs(6);
 /// Marks that cover this much more than a message's arrival at one keeper cover those at the others.
 const SETTLED: Duration = Duration::from_secs(13);
 
+/// Of a message that went by before a stream began, a publish that arrives this long after that counts as a
+/// retry. The stream is not told how much earlier the first try came.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
+
 /// A batch whose records have been opened.
 #[derive(Clone)]
 pub struct Opened {
@@ -88,7 +92,7 @@ impl Tally {
         let (newest, cursor) = (marks.newest(), Cursor::new(start.topic, start.through, marks));
         let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
-        tally.had.add_passed(start, newest);
+        tally.had.add_passed(start, newest - (REARRIVAL - IN_FLIGHT));
         tally.cursor.lone = tally.had.lone;
         (tally.outset, tally.has_first_keepers) = (Some(Outset::at(&tally.cursor).into()), true);
         tally
