@@ -1,6 +1,7 @@
 """After its node has restarted and is ready again, a real WeeChat must hear its channels again. It asks to join only once.
 
 The node comes back 15 s before its line does. A channel that was joined before such a cut is only held up.
+Its operator confirms the users, so the login works and the joins are refused. With `--unconfirmed` the login is refused too.
 With `--control` the line is fine. Needs `weechat-headless`.
 """
 
@@ -21,7 +22,10 @@ with cluster("--nodes 4 --stores 3 --set ledger.allowances=false") as net:
         if not CONTROL:
             net.control("partition", node)
         node.start()
-        need(within(30, lambda: client.log("server").count("Welcome") == 2), "set-up: WeeChat did not return")
+        if "--unconfirmed" not in sys.argv:
+            confirm = lambda: node.call("POST", "/v1/users-confirmation", "")[0] == 204
+            need(within(10, confirm), "set-up: the users were not confirmed")
+            need(within(30, lambda: client.log("server").count("Welcome") == 2), "set-up: WeeChat did not return")
         if not CONTROL:
             time.sleep(15)
             net.control("heal")
