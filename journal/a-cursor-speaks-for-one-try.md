@@ -27,3 +27,6 @@ They now begin readers between tries, owe them the retry, and resume from the mi
 | 910862 | A new stream dates all that went by at its own start, so a retry 3.8 s after that passed for the same try. | A publish counts as a retry from 1 s after the start. |
 
 **What is left,** by reading. Within that second the stream relies on its root, which knows the true times. A relay that passes a stream on dates what went by in the same way, with all 5 s.
+
+Of 130 fresh seeds, 70 had a reader between tries, and one failed. In 7710075 a poller missed a message that was acknowledged at its first try, in a chapter, beside a keeper that lies and an arrival clock 256 s ahead.
+That is not traced. Later changes have probably moved that seed.
