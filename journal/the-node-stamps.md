@@ -15,7 +15,14 @@ and a topic's time from what they had read. Each patch had added a bound or a re
 The node saves a time, and not the bytes: those follow from the time, the number and the payload. Rows share the keys' file and its grouped sync.
 
 **An unknown number** means that no try has left, but only if the log is whole. A stamp survived the loss of the data folder, so numbers would have doubled where stamps did not.
-The age of the first try was the first idea, but needs a clock again, and refuses after any long stop. So a retry names the *run* that it first went to, and the node lists its runs beside the log. A copy from within that same run is not noticed.
+The age of the first try was the first idea, but needs a clock again, and refuses after any long stop. So a retry names the *run* that it first went to, and the node lists its runs beside the log.
+
+**A backup from within a run** lists that run, and lacks its later rows. On real nodes its restore doubled a retry (`numbered_retry_doubles_after_restore`), and most backups are taken so.
+The list now names its own file's birth and that of the log's open file, and is made anew with each of those: one more sync in 30 s. Its own birth alone would miss `rsync`, which leaves an unchanged file in place.
+Comparing each file's two times of change needs no write, but a link or a change of owner looks the same. A disk that is rolled back whole has the bytes of a power cut, and stays open. Only the keepers could tell, by a search for the number's salt.
+
+**What a second reader found.** A full table refused the publish whose floor would have freed it, for ten minutes. A number's time for retries began at a try that never left, and its client's at the first that did.
+A publish that never left got a new time after a step forward of over 15 minutes, and so passed its successor. Through a node of 0.4.0, whose greetings ignore the topic, the TypeScript client gave three messages one time: the test of that had been deleted with the clock.
 
 **What a model found.** A seeded test of the TypeScript outbox swapped messages 64 and 65: one kept its old stamp after its request for a new one was lost. Its first design sent such messages one at a time, which the page's tests of two tabs do not allow.
 

@@ -132,6 +132,33 @@ test("a stamp that is behind an acknowledged message is renewed, though an outag
   assert.deepEqual([history(), sentAt], [["1"], acknowledged + 1]);
 });
 
+// The greetings of a node of 0.4.0 do not follow the topic's time.
+test("messages that are behind an acknowledged one are stamped after it, in their order", async () => {
+  const [acknowledged, leads] = [2e9, new Array<string>()];
+  const { outbox } = scripted(async (make, take) => {
+    const request = make();
+    await setImmediate();
+    if (request.first_try) throw new LedgerpostError("invalid", "behind", acknowledged);
+    if (request.stamp) leads.push(`${request.base64}: ${request.stamp.sent_at - acknowledged}`);
+    take(request);
+  });
+  await Promise.all(["1", "2", "3"].map((text) => outbox.publish(text, Infinity, saving())));
+  assert.deepEqual(leads, ["1: 1", "2: 2", "3: 3"]);
+});
+
+test("a message that is told the time keeps its stamp if a later one may be stored", async () => {
+  const failures = [new LedgerpostError("invalid", "behind", 2e9), disconnected()];
+  const { outbox, history } = scripted(async (make, take) => {
+    const request = make();
+    const failure = request.stamp && failures.shift();
+    await setImmediate();
+    if (failure) throw failure;
+    take(request);
+  });
+  await Promise.all(["1", "2"].map((text) => outbox.publish(text, Infinity, saving())));
+  assert.deepEqual(history(), ["1", "2"]);
+});
+
 test("when patience ends, only a message that has left is unconfirmed", async () => {
   let tries = 0;
   const { outbox } = scripted(async (make) => {

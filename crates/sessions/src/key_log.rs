@@ -107,9 +107,9 @@ impl Keys {
         let started = (now.instant, running);
         let keys = Self::new((table, producers, Runs::begin(&folder, is_whole)), config, queue);
         let (table, producers) = (keys.table.clone(), keys.producers.clone());
-        let fault = keys.fault.clone();
+        let (runs, fault) = (keys.runs.clone(), keys.fault.clone());
         let writer =
-            Writer { folder, file: None, written, started, table, producers, switch, fault };
+            Writer { folder, file: None, written, started, table, producers, runs, switch, fault };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
         Ok(keys)
     }
@@ -182,6 +182,7 @@ impl Keys {
             return Err(refused(base::Refusal::OwnClock));
         }
         let mut producers = self.producers.lock();
+        producers.make_room(now.instant, number.0, sequence.floor.min(number.1));
         let is_full = producers.count() >= self.max_keys;
         producers.claim(now, number, sequence, |after| match sequence.first_run {
             Some(run) if !self.runs.has(run) => Err(invalid(
@@ -250,6 +251,7 @@ struct Writer {
     started: (Instant, Duration),
     table: Arc<Mutex<KeyTable>>,
     producers: Arc<Mutex<Producers>>,
+    runs: Runs,
     switch: Arc<Switch>,
     fault: Fault,
 }
@@ -315,7 +317,7 @@ impl Writer {
                 let path = Created { running, wall: now.wall }.path(&self.folder);
                 let file = File::create_new(&path)?;
                 self.written.push_back((now.instant, path.clone()));
-                durable::sync_name(&path)?;
+                self.runs.add_log(&path, &file)?;
                 (file, now)
             }
         };

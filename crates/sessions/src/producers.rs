@@ -65,7 +65,8 @@ struct Floor {
 
 struct Entry {
     sent_at: Stamp,
-    stamped: Instant,
+    /// When the first try that may have left was claimed. Its client counts the time for retries from then.
+    left: Instant,
     /// Those that may have left. A count that has overflowed stays.
     tries: u16,
 }
@@ -80,6 +81,13 @@ impl Entry {
 impl Producers {
     pub fn count(&self) -> usize {
         self.floors.len() + self.open.len()
+    }
+
+    /// Forgets what a producer has done with. Only that can free a full table, which refuses its next publish.
+    pub fn make_room(&mut self, now: Instant, producer: ProducerId, floor: u64) {
+        if self.floors.contains_key(&producer) {
+            self.raise_floor(now, producer, floor);
+        }
     }
 
     /// Counts a try, and returns the time of its publish. Only if no try can have left does that get a new one,
@@ -100,10 +108,14 @@ impl Producers {
         if number.1 < known_floor {
             return Err(invalid("a later publish has said that this one is done with"));
         }
-        let known = self.open.get_mut(&number).filter(|it| it.tries > 0 || !it.is_wild(now));
+        let keeps_time = self.keeps_time(now, number);
+        let known = self.open.get_mut(&number).filter(|_| keeps_time);
         let claim = if let Some(entry) = known {
             let claim = Claim { sent_at: entry.sent_at, is_retry: entry.tries > 0 };
             entry.tries = entry.tries.saturating_add(1);
+            if !claim.is_retry {
+                entry.left = now.instant;
+            }
             claim
         } else {
             let after = after.filter(|it| *it >= known_floor.max(*floor));
@@ -112,12 +124,23 @@ impl Producers {
                 earlier.map(|it| it.sent_at).ok_or_else(out_of_turn)
             };
             let sent_at = stamp(after.map(time_of).transpose()?.unwrap_or_default())?;
-            self.open.insert(number, Entry { sent_at, stamped: now.instant, tries: 1 });
+            self.open.insert(number, Entry { sent_at, left: now.instant, tries: 1 });
             Claim { sent_at, is_retry: false }
         };
         self.unsaved.extend((!claim.is_retry).then_some(number));
         self.raise_floor(now.instant, number.0, *floor);
         Ok(claim)
+    }
+
+    /// A wild time is given up if no try has left with it, unless a later publish has left with its own and
+    /// would be passed. Even then it is, if no keeper would take it.
+    fn keeps_time(&self, now: Now, number: Number) -> bool {
+        let Some(entry) = self.open.get(&number) else { return false };
+        let mut later = self.open.range(number..=Number(number.0, u64::MAX)).map(|it| it.1);
+        entry.tries > 0
+            || !entry.is_wild(now)
+            || mesh::is_timely(entry.sent_at, now.wall)
+                && later.any(|it| it.tries > 0 && it.is_wild(now))
     }
 
     /// A try was refused before it left this node.
@@ -145,12 +168,12 @@ impl Producers {
     }
 
     pub fn load(&mut self, now: Instant, Row { number, floor, sent_at, may_have_left }: Row) {
-        self.open.insert(number, Entry { sent_at, stamped: now, tries: may_have_left.into() });
+        self.open.insert(number, Entry { sent_at, left: now, tries: may_have_left.into() });
         self.raise_floor(now, number.0, floor);
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.open.retain(|_, it| now - it.stamped <= RETRY_WINDOW);
+        self.open.retain(|_, it| now - it.left <= RETRY_WINDOW);
         self.floors.retain(|_, it| now - it.used <= RETRY_WINDOW);
         self.floors.shrink_to(2 * self.floors.len());
     }
@@ -264,6 +287,31 @@ mod tests {
                 assert_eq!(claim(&mut table, START.wall, first).unwrap().sent_at, expected);
             }
         }
+    }
+
+    #[test]
+    fn a_publish_that_never_left_does_not_pass_its_successor_when_the_clock_steps_forward() {
+        let (mut table, first) = (Producers::default(), sequence(1, 1, None));
+        let unsent = claim(&mut table, START.wall, first).unwrap().sent_at;
+        let second = claim(&mut table, START.wall, sequence(2, 1, Some(1))).unwrap().sent_at;
+        table.take_back(Number::new("ada", &first), unsent);
+        for mut table in [restarted(&table.take_unsaved()), table] {
+            assert!(claim(&mut table, START.wall + HOUR, first).unwrap().sent_at < second);
+        }
+    }
+
+    #[test]
+    fn the_time_for_retries_counts_from_the_first_try_that_left() {
+        let (mut table, first) = (Producers::default(), sequence(1, 1, None));
+        let (number, late) = (Number::new("ada", &first), RETRY_WINDOW - HOUR / 3600);
+        let claim_after = |table: &mut Producers, time: Duration| {
+            let now = Now { instant: START.instant + time, wall: START.wall + time };
+            table.expire(now.instant);
+            table.claim(now, number, &first, |_| Ok(now.wall)).unwrap().sent_at
+        };
+        let unsent = claim_after(&mut table, Duration::ZERO);
+        table.take_back(number, unsent);
+        assert_eq!(claim_after(&mut table, late), claim_after(&mut table, 2 * late));
     }
 
     #[test]

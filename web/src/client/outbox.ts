@@ -79,6 +79,8 @@ export class Outbox {
   private window = Infinity;
   /** The last item that may be stored. */
   private passed = 0;
+  /** The last time that followed a `topicTime`. A node of 0.4.0 tells several items the same. */
+  private followed = 0;
   private trouble?: LedgerpostError;
   private failures = 0;
   private recovering = false;
@@ -165,7 +167,8 @@ export class Outbox {
       if (this.waiting.some((other) => other.number < item.number && needsStamp(other)))
         throw unsent(this.trouble ?? outOfTurn());
       [saved, item.isStampStale] = [earlierStamp(item), false];
-      const sent_at = Math.max(now, (item.topicTime ?? 0) + 1);
+      if (item.topicTime) this.followed = Math.max(this.followed, item.topicTime) + 1;
+      const sent_at = Math.max(now, item.topicTime ? this.followed : 0);
       item.stamp = { sent_at, salt: Math.floor(Math.random() * 2 ** 32) };
     }
     item.signal?.throwIfAborted();

@@ -90,6 +90,17 @@ async fn a_retry_is_refused_once_the_log_of_its_first_try_is_lost_or_restored() 
 }
 
 #[tokio::test]
+async fn a_full_table_takes_a_publish_whose_floor_frees_it() {
+    let node = Node::with(|config, _| config.max_keys = 3);
+    let (mut socket, _) = connect(&node).await;
+    for number in [1, 2] {
+        assert_eq!(socket.ask(&numbered(number, 1, None, None)).await["type"], "published");
+    }
+    assert_eq!(socket.ask(&numbered(3, 1, None, None)).await["error"], "overloaded");
+    assert_eq!(socket.ask(&numbered(3, 3, None, None)).await["type"], "published");
+}
+
+#[tokio::test]
 async fn no_numbered_publish_leaves_until_it_and_those_before_it_are_saved() {
     let mut node = Node::start();
     let [folder, aside] = ["idempotency", "aside"].map(|it| node.home.path().join("data").join(it));
