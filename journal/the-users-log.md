@@ -19,6 +19,14 @@ All share one cause. A disk that is rolled back has the bytes of a disk that has
 The core (`users/src/log`) does no IO, and was modelled before the rest was written. One to three replicas take 3,000 seeded steps each. They crash at any step, come back with any backup or with only the key,
 and publish copies that are lost or not acknowledged, while time jumps by up to 1.1 retentions. The model asserts that a copy which calls itself whole has every stored `End` and key, and that sign-ups never exceed their uses.
 
+| rule taken out | the model |
+|---|---|
+| an old disk without a renewal is in doubt | fails at seed 1 |
+| only a renewal's last message vouches for it | fails at seed 45 |
+| a renewal counts only for a later read | passes 1,000 seeds. The rule was reasoned, and has a test of its own |
+
+On real processes, 3,500 sign-ups had the node receive 28 MB, and 3,500 revoked devices 7 MB.
+
 ## What changed from the design on paper
 
 | on paper | built | why |

@@ -28,10 +28,12 @@ pub fn run(Args { folder, target }: Args) -> Result<()> {
     let mut count = 0;
     for entry in config.home.join(".").read_dir()? {
         let (path, name) = entry.map(|it| (it.path(), it.file_name()))?;
-        let is_sqlites =
-            name.to_str().is_some_and(|it| it.contains(".db-") || it.ends_with(".db.new"));
+        // Drafts and journals come and go, and belong to no copy.
+        let is_passing = name.to_str().is_some_and(|it| {
+            it.starts_with(".tmp") || it.contains(".db-") || it.ends_with(".db.new")
+        });
         let file = durable::unless_absent(&path, path.metadata())?;
-        if file.is_some_and(|it| it.is_file()) && !is_sqlites {
+        if file.is_some_and(|it| it.is_file()) && !is_passing {
             copy(&path, &draft.path().join(&name))
                 .with_context(|| format!("cannot copy {}", path.display()))?;
             count += 1;

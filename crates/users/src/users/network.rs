@@ -182,6 +182,8 @@ impl Users {
             state.replica.confirm(now);
             state.merges += 1;
             self.keep(state, Duration::ZERO);
+            // The second is for a reader that is not waiting just now.
+            self.wants_read.notify_waiters();
             self.wants_read.notify_one();
         }
     }
