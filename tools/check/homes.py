@@ -24,7 +24,7 @@ link.sendall(bytes(50 << 20))"""
 
 
 def status(host: Host) -> Any:
-    return call(host.node, "/v1/status")[1] or {"not_ready": "down", "warning": None, "links": 0}
+    return call(host.as_operator(), "/v1/status")[1] or {"not_ready": "down", "warning": None, "links": 0}
 
 
 def within(seconds: float, what: str, holds: Callable[[], object]) -> None:

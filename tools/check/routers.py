@@ -9,6 +9,8 @@ import socket
 import struct
 import subprocess
 import sys
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from .record import Node
@@ -94,6 +96,12 @@ class Host:
         said = internet.run("join", *flags, f"--config={self.home}/node.toml", f"--api=10.200.{number}.2:7700")
         token = (self.home / "admin.token").read_text().strip()
         self.node = Node(site.name, said.split()[3], [], f"http://10.200.{number}.2:7700", token)
+
+    def as_operator(self) -> Node:
+        """With the token as commands show it, which also works while the node cannot read its users."""
+        with suppress(OSError):
+            return replace(self.node, token=self.node.token + (self.home / "data/admin.pass").read_text())
+        return self.node
 
     def command(self, *args: str) -> list[str]:
         memory = f'mkdir -p {self.memory}; mount --bind {self.memory} /dev/shm; exec "$@"'
