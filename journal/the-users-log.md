@@ -58,6 +58,7 @@ It has a rollback journal, since a write-ahead log leaves the file itself behind
 
 - The hash for 0.4.0's topic was first sent without waiting. A test that stopped the node just after a revocation found it missing there.
 - Hashes from that topic were first published again at once. So one start without any files sealed them under a key that was then thrown away, and the right key needed `user confirm`.
+- The lab counted 57 requests to a wiped store as never answered. I blamed a wait of 8 s for the read, and cut it to 2 s, which changed nothing. The store had refused the connection, and the lab had dropped what waited for that without an outcome.
 - A subscription that came from the network after its rooms had no floors, and so never notified.
 - Three topics do not help `lost_revocations_keep_users_out`. With three of five stores down, no topic can be read whole, and to refuse is right.
 - `lost_sign_up_burns_link` stays. A retry without a number has the bytes of a second person of that name, and `a_link_gives_as_many_tokens…` demands that those be told apart.

@@ -124,7 +124,7 @@ impl Connection {
 
     async fn log_in(&mut self, mut guest: Guest, marks: &Marks) -> Result<Client, Goodbye> {
         // A client that comes back just as the node starts would take a refusal for a wrong password.
-        _ = guest.chat.service.users.await_trust().await;
+        guest.chat.service.users.await_read(sessions::DEADLINE).await;
         loop {
             while let Some(line) = self.input.peek() {
                 let obey = |command: Command| {

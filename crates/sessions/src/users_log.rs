@@ -82,7 +82,8 @@ impl Service {
 
     /// Lets users in on the operator's word.
     pub async fn confirm_users(self: &Arc<Self>) -> Result<(), Refusal> {
-        self.users.await_read_briefly().await;
+        // So that it covers what the network has to say.
+        _ = self.users.await_trust().await;
         let now = self.neighbours_time().await?;
         self.with_users(move |users| users.confirm(now)).await
     }

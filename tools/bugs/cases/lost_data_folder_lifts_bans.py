@@ -1,14 +1,14 @@
 """The data folder needs no backup, even if the network has forgotten a room.
 
 Ada makes Bob a moderator, and bans Cy. Their node is killed, and stays off until stores have dropped the room's records.
-It starts with an empty data folder. --control: it keeps that folder.
+It starts with an empty data folder, and its operator confirms the users. --control: it keeps that folder.
 """
 
 import shutil
 import time
 
 from founded import network, ready
-from harness import within
+from harness import ledgerpost, need, within
 from leads_net import CONTROL, Person, finish, start
 
 with network() as net:
@@ -25,6 +25,7 @@ with network() as net:
         shutil.rmtree(home.data)
     home.start()
     ready(home)
+    need(ledgerpost("user", "confirm", "--config", home.config).returncode == 0, "set-up: no confirmation")
 
     def state(room):
         roles = {it["account"]: it["role"] for it in ada.insist("members", room=room)[1].get("members", [])}

@@ -427,10 +427,17 @@ impl Node {
     /// The gateway forgets all that is not on its disk. The network's messages remain.
     pub fn restart(&mut self) {
         self.launch();
-        // Any token waits for the first whole read.
-        let mut stream = TcpStream::connect(self.config.listen).unwrap();
-        stream.write_all(b"GET /v1/users HTTP/1.0\r\nauthorization: Bearer none\r\n\r\n").unwrap();
-        _ = stream.read_to_end(&mut Vec::new());
+        let is_unread = || {
+            let (mut stream, mut answer) =
+                (TcpStream::connect(self.config.listen).unwrap(), String::new());
+            stream
+                .write_all(b"GET /v1/users HTTP/1.0\r\nauthorization: Bearer none\r\n\r\n")
+                .unwrap();
+            _ = stream.read_to_string(&mut answer);
+            answer.contains("which of its tokens are revoked")
+        };
+        // Each try waits a while for the first whole read.
+        assert!((0..30).any(|_| !is_unread()), "tokens are never admitted");
     }
 
     /// The same, without waiting until it admits tokens.

@@ -150,12 +150,21 @@ impl Stamper {
 }
 
 /// Takes back the requests that still wait for a sybil to start, which is the lab's own failure.
-pub fn withdraw(State { checker, links, .. }: &mut State, node: u32, now: Duration) {
+pub fn withdraw(state: &mut State, node: u32, now: Duration) {
+    end_queued(state, node, now, Outcome::Unsent);
+}
+
+fn end_queued(
+    State { checker, links, .. }: &mut State,
+    node: u32,
+    now: Duration,
+    outcome: Outcome,
+) {
     let link = &mut links[node as usize];
     for (ticket, _) in link.queue.drain(..) {
         match ticket {
-            Ticket::Publish(id) => checker.publish_refused(id, now, Outcome::Unsent),
-            Ticket::Read(id) => checker.read_refused(id, now, Outcome::Unsent),
+            Ticket::Publish(id) => checker.publish_refused(id, now, outcome),
+            Ticket::Read(id) => checker.read_refused(id, now, outcome),
             Ticket::Subscription { .. } => continue,
         }
         link.unanswered -= 1;
@@ -182,7 +191,12 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
 }
 
 async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
-    let (sender, receiver, hello) = connection::open(driver.target.endpoint(node as usize)).await?;
+    let opened = connection::open(driver.target.endpoint(node as usize)).await;
+    // A node that admits nobody has refused all who were waiting for it.
+    if let Err(Error::Refused(why)) = &opened {
+        end_queued(&mut driver.state(), node, driver.target.now(), outcome(why.code));
+    }
+    let (sender, receiver, hello) = opened?;
     let stamper = Stamper {
         greeted: (Instant::now(), hello.now),
         last: 0,

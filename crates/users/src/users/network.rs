@@ -10,7 +10,7 @@ use super::{State, Users, admin_token};
 use crate::log::{Doubt, Id, Letter, Read, TOPICS};
 use crate::store::USERS_FILE;
 
-/// How long a call waits for the network to have its revocation, and a confirmation for a read.
+/// How long a call waits for the network to have its revocation, or for the first whole read.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What can be known of the log without waiting for the disk.
@@ -121,18 +121,15 @@ impl Users {
             .for_each(|it| tracing::warn!("{it}"));
     }
 
-    /// Refuses while no user would be admitted, after a wait for the first whole read.
+    /// Refuses while no user would be admitted, after a short wait for the first whole read. A request
+    /// has its own time still to come.
     pub async fn await_trust(&self) -> Result<(), Refusal> {
-        self.await_read(mesh::DEADLINE).await;
+        self.await_read(PATIENCE).await;
         self.progress().doubt.map_or(Ok(()), |doubt| Err(doubt.into()))
     }
 
-    /// What a confirmation waits for, so that it covers what the network has to say.
-    pub async fn await_read_briefly(&self) {
-        self.await_read(PATIENCE).await;
-    }
-
-    async fn await_read(&self, patience: Duration) {
+    /// Waits so long for the first whole read.
+    pub async fn await_read(&self, patience: Duration) {
         self.hasten_read();
         let mut progress = self.watch();
         _ = tokio::time::timeout(patience, progress.wait_for(|it| it.doubt != Some(Doubt::Unread)))
