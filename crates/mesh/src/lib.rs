@@ -12,6 +12,7 @@ mod health;
 mod keeper;
 mod link;
 mod machine;
+mod order;
 mod overlay;
 mod refusals;
 mod slots;

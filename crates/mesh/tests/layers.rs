@@ -7,7 +7,7 @@ mod check;
 const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
     &["api"],
-    &["machine", "calls", "turns"],
+    &["machine", "calls", "order", "turns"],
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],

@@ -1,0 +1,38 @@
+# The reading node holds a sender until it has proof
+
+**Problem.** Order rested on three waits that ended when their time was up: 2 s at a root, 5 s in a stream over chapters, and one sweep. A message named its sender's last only if the origin foresaw trouble.
+Eight tests and scripts showed swaps, and two of them came from the waits themselves, which held whole queues.
+
+**Design.** Each message names its sender's last. `order/` holds that sender alone until the predecessor has gone, or a read shows that it is not to come. The root's wait, the sweeps for stragglers, the wait across chapters and the note of senders at a stop are deleted.
+
+| question | choice | what was wrong with the other |
+|---|---|---|
+| Which envelope? | The byte 4, with a span in place of the time | 0.4.0 parses no new kind. Given a real key, its streams over chapters would wait in vain for failed tries. |
+| What lies before the stream? | The origin says how long ago its last was acknowledged | Keys fail beside a fast clock. A read for each sender costs every new stream. |
+| When is a predecessor absent? | After a read that began once it must have been answered | A toy model overtook some when it read at once. |
+| Is `CatchUp` such a read? | No, so there is `Sweep` | It answers from memory within a second of a message. |
+| And in a backlog? | A page from the stream's cursor | A sweep ends only with the backlog. |
+| False names? | A read every 2 s for a stream, after 24 | Nothing authenticates them past the keepers. |
+
+**Wrong guesses**, each found by trials with `--chatty` (24 to 40 seeds, with clocks, kills, pauses and partitions):
+
+- *Give in the order of the names.* A clock that was set back puts a small key behind a large one. With equal stamps and repeats counted, 23 of 24 seeds failed, and then 8 with trees ranked by their least key. Lines in history's order left 1 to 3.
+- *A failed predecessor costs 8 s once.* It cost that at every resume, so short-lived readers never got on. A stream now asks how long the message has been stored.
+- *The earliest arrival gives that age.* A copy's is taken as 13 s earlier, and a keeper's clock may lag. It is the least of the keepers' own ages.
+- *A stored predecessor is in the next read.* Not if one keeper alone has it.
+- *A backlog comes in history's order.* Not from a cursor within a lap.
+- *A long interruption must hold every sender.* A chapter out of reach then stopped its whole topic. The origin tells the age for a day instead.
+
+**Cost.** 41 bytes on a message that follows its sender's last within a minute. In `slow_machines` a publish took 84.8 packets, where that test's constant is 83.2, and the delivery p99 was 366 ms. With a machine cut off it was 1.9 s.
+Those are single runs on a tree with other changes, and the tree before was not measured beside them.
+
+**What is left.** Of 96 usual seeds, three swapped a pair. So only trials with `--chatty` judge order as yet.
+
+| seed | what happened |
+|---|---|
+| 70 | Both came as copies that were carried home from a chapter, which have no envelope. |
+| 56 | A sweep did not bring an acknowledged retry to a stream that began between its tries. |
+| 48 | A message went 4 s after it came, while its predecessor was under way. A step of the arrival clock may have made it look old, but that was not traced. |
+
+A reader that leaves every 3 s, where pages over tiny chapters take 1 to 2 s, can stay behind one held message: a cursor within a lap lists the predecessor again, and only a sweep proves anything.
+A stream of 0.4.0 over chapters that began at the very start of history waits 5 s in vain for the new names, once in 10 minutes. A restart no longer names a straggler for such readers.
