@@ -7,7 +7,7 @@ mod check;
 const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
     &["api"],
-    &["machine", "calls", "order", "turns"],
+    &["machine", "calls", "order", "refusals", "turns"],
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],

@@ -213,11 +213,19 @@ mod tests {
     fn an_arrival_that_a_mark_may_have_skipped_does_not_show_that_a_later_one_was_read() {
         let (keeper, key, arrived) = (NodeId([1; 32]), Key::first_at(Stamp(1)), Stamp(1 << 40));
         let after = |seconds| arrived + Duration::from_secs(seconds);
-        for (mark, listed, read) in
-            [(5, 5, true), (5, 16, true), (16, 16, false), (13, 6, false), (16, 1, true)]
-        {
+        let copied = |seconds| after(seconds) + Duration::from_micros(6);
+        for (mark, listed, read) in [
+            (5, after(5), true),
+            (5, copied(16), true),
+            // A publish that comes so much later is a retry.
+            (5, after(16), false),
+            (16, copied(16), false),
+            (13, copied(6), false),
+            (13, after(6), false),
+            (16, after(1), true),
+        ] {
             let mut late = Late::new(&[], Default::default(), |_| true);
-            late.listed.insert(key, vec![(NodeId([2; 32]), after(listed))]);
+            late.listed.insert(key, vec![(NodeId([2; 32]), listed)]);
             let marks = [(keeper, after(mark))].into_iter().collect();
             let cursor = Cursor::new(base::TopicId([1; 16]), key, marks);
             assert_eq!(late.was_read(&cursor, &keeper, (key, arrived)), read);
