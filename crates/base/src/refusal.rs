@@ -53,6 +53,8 @@ pub enum Refusal {
         "the keepers refuse the time that this message got at its first try; send it as a new \
          message, which may then appear twice"
     )]
+    // The pinned frames of earlier releases have this name.
+    #[serde(rename = "NeverStored")]
     WrongTime,
     #[error("this store's key is running twice, and this process stands by; use another node")]
     StandingBy,
