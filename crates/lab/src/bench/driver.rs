@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use base::{NodeId, Set};
-use client::{Client, Endpoint};
-use futures_util::future::try_join_all;
+use client::Endpoint;
 use futures_util::{TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::author::Author;
 use super::link::{self, Link, Ticket};
 use checker::plan::{Lane, Op, OpKind, Plan, Schedule};
 use checker::workload::AdversaryKind;
@@ -56,12 +56,11 @@ impl Target {
         let authors = (0..plan.workload.network.nodes)
             .filter(|&node| self.drives(node) && plan.past_topics(node).next().is_some());
         let publish = |node: u32| async move {
-            let client = Client::connect(self.endpoint(node as usize).clone()).await?;
+            let mut author = Author::connect(self.endpoint(node as usize)).await?;
             for topic in plan.past_topics(node) {
-                let name = &self.topic_names[topic as usize];
-                try_join_all(plan.past(topic).map(|text| client.publish(name, text))).await?;
+                author.publish(&self.topic_names[topic as usize], plan.past(topic)).await?;
             }
-            Ok::<_, client::Error>(())
+            anyhow::Ok(())
         };
         let published = stream::iter(authors.map(Ok)).try_for_each_concurrent(AUTHORS, publish);
         published.await.context("cannot publish the topics' past")

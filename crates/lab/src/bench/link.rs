@@ -126,7 +126,7 @@ impl Link {
 }
 
 /// Gives rising stamps by the clock in the node's greeting.
-struct Stamper {
+pub struct Stamper {
     greeted: (Instant, u64),
     last: u64,
     producer: u64,
@@ -134,6 +134,11 @@ struct Stamper {
 }
 
 impl Stamper {
+    pub fn new(hello: &wire::Hello) -> Self {
+        let greeted = (Instant::now(), hello.now);
+        Self { greeted, last: 0, producer: fastrand::u64(..), number: 0 }
+    }
+
     /// A bench retries nothing, and so only pretends to have a batch under way.
     fn number(&mut self) -> wire::Sequence {
         self.number += 1;
@@ -142,7 +147,7 @@ impl Stamper {
         wire::Sequence { producer, number, floor, after: None, first_run: None }
     }
 
-    fn next(&mut self) -> wire::Stamp {
+    pub fn next(&mut self) -> wire::Stamp {
         let (then, clock) = self.greeted;
         self.last = (clock + then.elapsed().as_micros() as u64).max(self.last + 1);
         wire::Stamp { sent_at: self.last, salt: fastrand::u32(..) }
@@ -197,12 +202,7 @@ async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
         end_queued(&mut driver.state(), node, driver.target.now(), outcome(why.code));
     }
     let (sender, receiver, hello) = opened?;
-    let stamper = Stamper {
-        greeted: (Instant::now(), hello.now),
-        last: 0,
-        producer: fastrand::u64(..),
-        number: 0,
-    };
+    let stamper = Stamper::new(&hello);
     let Err(error) = tokio::select! {
         failure = write(driver, node, sender, stamper) => failure,
         failure = read(driver, node, receiver) => failure,

@@ -1,5 +1,6 @@
 //! Runs a workload on real processes, through the public API, and checks every answer.
 
+mod author;
 pub(crate) mod driver;
 mod faults;
 pub(crate) mod link;
