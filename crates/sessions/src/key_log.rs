@@ -310,20 +310,20 @@ impl Writer {
         let current = self.file.take().filter(|&(_, then)| {
             now.instant - then.instant < FILE_SPAN && !clock::has_stepped(then, now)
         });
-        let (mut file, created) = match current {
-            Some(current) => current,
+        let write = |mut file: &File| file.write_all(bytes).and_then(|()| file.sync_data());
+        self.file = Some(match current {
+            Some(current) => write(&current.0).map(|()| current)?,
             None => {
                 let running = self.started.1 + (now.instant - self.started.0);
                 let path = Created { running, wall: now.wall }.path(&self.folder);
                 let file = File::create_new(&path)?;
-                self.written.push_back((now.instant, path.clone()));
-                self.runs.add_log(&path, &file)?;
+                // A full disk would otherwise get a file for each refusal.
+                let begun = self.runs.add_log(&path, &file).and_then(|()| write(&file));
+                begun.inspect_err(|_| remove(&path))?;
+                self.written.push_back((now.instant, path));
                 (file, now)
             }
-        };
-        file.write_all(bytes)?;
-        file.sync_data()?;
-        self.file = Some((file, created));
+        });
         *self.fault.lock() = None;
         Ok(())
     }
