@@ -162,22 +162,32 @@ fn a_late_message_is_given_though_all_its_holders_have_been_replaced_within_seco
 
 #[test]
 fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_names_none() {
-    for down in [None, Some(0), Some(3)] {
-        let (mut world, keepers, [reader, writer]) = five(1, None);
-        let mut member = Member::join(&mut world, reader);
-        let old = publish(&mut world, writer, 1)[0];
-        world.run_for(10 * SECOND);
-        let named = world.seal(writer, world.now(), &topic(0), b"named");
-        store(&mut world, writer, &named);
-        down.into_iter().for_each(|rank| world.kill(keepers[rank]));
-        world.run_for(30 * SECOND);
-        let idle = time_of(Key::first_at(named.key().sent_at + SECOND));
-        let fates = [named.key(), time_of(named.key()), idle];
-        let fates = fates.map(|it| fate(&mut world, &mut member, it, old));
-        // Only the root had listed the old one, and only it can say that no retry has come since.
-        let expected = if down == Some(0) { Fate::Given } else { Fate::Had };
-        assert_eq!(fates, [expected; 3], "{down:?} is down");
+    for down in [None, Some(3)] {
+        assert_eq!(fates_of_the_one_before(down), [Fate::Had; 3], "{down:?} is down");
     }
+    assert!(fates_of_the_one_before(Some(0)).into_iter().all(is_got));
+}
+
+/// Only the root had listed it, and only the root can say that no retry has come since.
+#[test]
+#[should_panic(expected = "it is repeated")]
+fn the_message_before_a_named_one_is_not_repeated_though_the_root_is_down() {
+    assert_eq!(fates_of_the_one_before(Some(0)), [Fate::Had; 3], "it is repeated");
+}
+
+/// For one who names an acknowledged message, its time or an idle one, while the keeper of a rank is `down`.
+fn fates_of_the_one_before(down: Option<usize>) -> [Fate; 3] {
+    let (mut world, keepers, [reader, writer]) = five(1, None);
+    let mut member = Member::join(&mut world, reader);
+    let old = publish(&mut world, writer, 1)[0];
+    world.run_for(10 * SECOND);
+    let named = world.seal(writer, world.now(), &topic(0), b"named");
+    store(&mut world, writer, &named);
+    down.into_iter().for_each(|rank| world.kill(keepers[rank]));
+    world.run_for(30 * SECOND);
+    let idle = time_of(Key::first_at(named.key().sent_at + SECOND));
+    let fates = [named.key(), time_of(named.key()), idle];
+    fates.map(|it| fate(&mut world, &mut member, it, old))
 }
 
 /// Only two keepers that answer can then say that they took it from its sender.

@@ -93,6 +93,52 @@ fn a_stream_that_begins_after_a_failed_publish_gets_its_retry_though_the_origin_
     });
 }
 
+/// The retry comes within a second of the stream's start. The root has the first try, and `fault` keeps the retry from it.
+fn assert_that_a_new_stream_gets_a_retry_past_its_root(fault: fn(&mut World, Node, Node)) {
+    for takers in [[0, 1], [0, 2], [0, 4]] {
+        let (mut world, record) = after_a_failed_publish(takers);
+        let (writer, reader, root) = (world.relays()[0], world.relays()[1], keepers(&world)[0]);
+        world.run_for(6 * SECOND);
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        fault(&mut world, root, writer);
+        let retry = world.command(writer, Command::Retry(record));
+        assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+        world.run_for(90 * SECOND);
+        assert!(!world.events(stream).is_empty(), "the stream misses the retry: {takers:?}");
+    }
+}
+
+#[test]
+fn a_new_stream_gets_a_retry_whose_sender_cannot_reach_its_root() {
+    assert_that_a_new_stream_gets_a_retry_past_its_root(|world, root, writer| {
+        world.sever(&[root], &[writer]);
+    });
+}
+
+#[test]
+fn a_new_stream_gets_a_retry_that_comes_just_as_its_root_dies() {
+    assert_that_a_new_stream_gets_a_retry_past_its_root(|world, root, _| world.kill(root));
+}
+
+#[test]
+fn new_streams_that_relays_pass_on_get_a_retry_whose_sender_cannot_reach_their_root() {
+    for (seed, pause_s) in (1..).zip([0, 2, 4]) {
+        let world = World::running(sim::Settings { cells: Some(4), ..lossy(seed, 12, 12) });
+        let (mut world, record) = fail_a_publish(world, &[0, 1]);
+        let (relays, root) = (world.relays(), keepers(&world)[0]);
+        world.run_for(6 * SECOND);
+        let subscribe = |&reader: &Node| world.subscribe(reader, &topic(0), None).unwrap();
+        let streams: Vec<_> = relays[1..].iter().map(subscribe).collect();
+        world.run_for(pause_s * SECOND);
+        world.sever(&[root], &relays[..1]);
+        let retry = world.command(relays[0], Command::Retry(record));
+        assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+        world.run_for(90 * SECOND);
+        let missed = streams.into_iter().filter(|&it| world.events(it).is_empty()).count();
+        assert_eq!(missed, 0, "streams miss the retry after {pause_s} s");
+    }
+}
+
 #[test]
 fn a_stream_that_begins_after_an_acknowledged_retry_does_not_give_it() {
     let (mut world, record) = after_a_failed_publish([0, 1]);
