@@ -173,7 +173,7 @@ impl Replica {
         if !self.is_whole() {
             if self.has_unopened() {
                 self.doubt = Some(Doubt::Unopened);
-            } else if is_recent(self.standing.whole_at.max(read.renewed)) {
+            } else if self.is_waived || is_recent(self.standing.whole_at.max(read.renewed)) {
                 self.doubt = None;
             } else if is_recent(self.renewed) {
                 return false;

@@ -321,6 +321,14 @@ fn a_log_under_another_secret_changes_nothing_and_is_confirmed_once() {
 }
 
 #[test]
+fn a_new_log_is_whole_however_late_its_first_read() {
+    let (mut new, late) = (replica(1), START + 2 * RETENTION);
+    new.waive_read();
+    assert_eq!(read(&mut new, &[], late), None);
+    assert_eq!(read(&mut replica(1), &[], late), Some(Doubt::Expired));
+}
+
+#[test]
 fn a_node_with_only_its_first_admin_token_publishes_nothing() {
     let mut replica = replica(1);
     let token = AdminToken { since: Stamp(0), hash: id(1) };
