@@ -27,6 +27,8 @@ In `slow_machines.rs`, with 80 nodes and 623 publishes, one seeded run each:
 
 That run is 30 s long, so it has none of the later sends. By counting, they add 0.3% at the target load.
 
+On 15 real nodes at 600 publishes a second for 20 s (`busy-node.toml`, one cell, one run each), their share of all bytes was 0.02% in 0.4.0 and is 0.14% now.
+
 A copy's version is the sum of its totals, in the clear. So the highest wins whatever the order, and an old disk or a twin overwrites nothing. A custodian learns how busy a link is, and nothing of its balance.
 A number for each process would have hidden that too, but needs [the rules of the partners' list](a-twins-deposit.md) for every row.
 
@@ -38,6 +40,9 @@ A copy is adopted only while there is no link, as if the peer had shown it. If t
 - **That a store speaks up when its recall is empty.** Every first start has an empty recall, and old disks have a full one. Fellows can prove a setback, and that is rare enough to announce always.
 
 **Wrong at first.** Each custodian took a token of its own from the limit on prompt frames, so on a busy node the first starved the second. `a_new_checkpoint_outlasts_both_its_ends…` showed it.
+
+**A flood outran the disk.** The rows were bounded, but their saves were not: each made-up copy queued a write and then a removal, ahead of the ledger's own saves, and on a slow or full disk that queue grew without end: 507,263 saves waited after 460,000 copies.
+Now one batch of copies is on its way at a time, and a row that is evicted before its batch leaves is never written. A limit on each sender's rate was rejected, since a dropped copy is not sent again until the next link.
 
 **Left.** Both ends lose their disks within a round trip of signing, or two seconds if both are busy. Strangers have no copies, since keys are free.
 A relay cannot write in the directory, so if it loses its disk with its whole group, an idle partner in another cell finds out at its next use. So does every partner if no fellow of a store kept its disk.

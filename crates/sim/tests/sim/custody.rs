@@ -1,11 +1,13 @@
 //! Promise 2 when both ends of a link lose their disks.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use base::Now;
+use base::{NodeId, Now};
 use checker::adversary::{Filter, Pass, filter};
-use ledger::CheckpointReport;
-use mesh::meeting::Note;
+use ledger::{CheckpointReport, Sealed};
+use mesh::meeting::{Custody, Note};
 use mesh::{Core, Frame, Input, Output};
 use sim::{Disk, Node, Settings, World};
 
@@ -195,4 +197,104 @@ fn an_idle_partner_is_met_though_a_whole_group_has_gone_back_to_old_disks() {
     }
     group.into_iter().for_each(|node| world.start(node));
     assert_eq!(world.disagreements(&Vec::from_iter(world.nodes())), []);
+}
+
+/// Both have shown it, and its copies are on their way.
+#[test]
+#[should_panic(expected = "has rolled back")]
+fn a_checkpoint_outlasts_both_its_ends_though_no_copy_has_arrived() {
+    let mut world = World::running(settings(0, 7));
+    let (ends, last) = sign(&mut world);
+    let others = Vec::from_iter(world.nodes().filter(|it| !ends.contains(it)));
+    let last = checkpoint(&mut world, ends).unwrap_or(last);
+    offer(&mut world, &[ends[0]], 50, SECOND / 5);
+    let cut = world.sever(&ends, &others);
+    for _ in 0..1000 {
+        if checkpoint(&mut world, ends).as_ref() == Some(&last) {
+            world.run_for(SECOND / 100);
+        }
+    }
+    let signed = checkpoint(&mut world, ends).unwrap();
+    assert_ne!(signed, last);
+    empty(&mut world, &ends);
+    world.heal(cut);
+    ends.into_iter().for_each(|node| world.start(node));
+    assert_kept(&mut world, ends, &signed);
+}
+
+#[test]
+#[should_panic(expected = "has rolled back")]
+fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger() {
+    let mut world = World::running(settings(0, 5));
+    let stranger = world.add(sim::Role::Stranger);
+    world.start(stranger);
+    world.run_for(10 * SECOND);
+    offer(&mut world, &[stranger], 5, 5 * SECOND);
+    world.run_for(120 * SECOND);
+    let mut links = world.stores().into_iter().map(|it| [stranger, it]);
+    let (ends, signed) = links.find_map(|it| Some((it, checkpoint(&mut world, it)?))).unwrap();
+    empty(&mut world, &ends);
+    ends.into_iter().for_each(|node| world.start(node));
+    world.run_for(10 * SECOND);
+    let shown = checkpoint(&mut world, ends).map_or(0, |it| it.owed.values().sum());
+    assert!(shown >= signed.owed.values().sum(), "it has rolled back");
+}
+
+#[test]
+#[should_panic(expected = "they disagree")]
+fn an_idle_partner_is_met_though_a_relay_has_lost_its_disk_with_all_its_custodians() {
+    let mut world = World::running(settings(0, 24));
+    let relay = world.relays()[0];
+    offer(&mut world, &[relay], 40, 5 * SECOND);
+    world.run_for(1200 * SECOND);
+    let lost = [vec![relay], custodians(&world, relay)].concat();
+    let mut left = Vec::from_iter(world.nodes().filter(|it| !lost.contains(it)));
+    left.push(relay);
+    empty(&mut world, &lost);
+    lost.into_iter().for_each(|node| world.start(node));
+    assert_eq!(world.disagreements(&left), [], "they disagree");
+}
+
+/// Adds made-up copies to those that its node is asked to keep. Counts them, and the node's saves.
+struct Flooded(Arc<[AtomicU64; 2]>);
+
+impl Filter for Flooded {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        if let Input::Frame { frame: Frame::Overlay(note), .. } = &mut input
+            && let Note::Custody(Custody::Keep(copies)) = &mut **note
+        {
+            copies.extend((0..10_000).map(|_| {
+                let mut peer = NodeId([0; 32]);
+                peer.0[..8].copy_from_slice(&self.0[0].fetch_add(1, Relaxed).to_le_bytes());
+                Sealed { peer, version: 1, bytes: vec![0; 20] }
+            }));
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        self.0[1].fetch_add(matches!(output, Output::Save { .. }).into(), Relaxed);
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn a_flood_of_copies_does_not_pile_up_before_a_slow_disk() {
+    let (mut world, counts) = (World::new(settings(0, 7)), Arc::<[AtomicU64; 2]>::default());
+    let (relay, shared) = (world.relays()[0], Arc::clone(&counts));
+    let custodian = custodians(&world, relay)[0];
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Flooded(shared.clone()));
+    world.set_build(custodian, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(10 * SECOND);
+    let read = || counts.each_ref().map(|it| it.load(Relaxed));
+    let before = read();
+    world.hang_disk(custodian, true);
+    offer(&mut world, &[relay], 40, 20 * SECOND);
+    let [copies, saves] = [0, 1].map(|it| read()[it] - before[it]);
+    assert!(copies > 150_000, "only {copies} came");
+    assert!(saves < 1 << 17, "{saves} saves wait after {copies} copies");
+    world.hang_disk(custodian, false);
+    world.run_for(2 * SECOND);
+    assert!(read()[1] - before[1] > saves + 7000, "the latest are not saved");
 }
