@@ -328,6 +328,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A read mark carries digests of what its node had](rooms-digests-in-read-marks.md)
 - [Rooms' follow-up is derived from the log](follow-up-from-the-log.md)
 - [Rooms wait until they know](rooms-wait-until-they-know.md)
+- [What testing found in rooms](what-testing-rooms-found.md)
 - [A room asks the network before it forgets](rooms-and-wrong-clocks.md)
 - [A timeline syncs before its numbers run far ahead](numbers-given-twice.md)
 

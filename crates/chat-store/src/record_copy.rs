@@ -21,12 +21,15 @@ const BYTES_A_SECOND: f64 = (128 << 10) as f64;
 
 /// Keys and values of the table `saved`.
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+/// Of a key and its value.
+type IsSound = fn(&[u8], &[u8]) -> bool;
 
 #[derive(Clone)]
 struct Job {
     path: PathBuf,
     source: PathBuf,
     is_copied: fn(&[u8]) -> bool,
+    is_sound: IsSound,
 }
 
 pub struct RecordCopy {
@@ -43,10 +46,16 @@ pub struct RecordCopy {
 }
 
 impl RecordCopy {
-    /// Of the saved rows of the database at `source` whose keys pass `is_copied`.
-    pub fn new(path: &Path, source: &Path, is_copied: fn(&[u8]) -> bool) -> Self {
+    /// Of the saved rows of the database at `source` whose keys pass `is_copied`. Only one that `is_sound`
+    /// replaces its copy.
+    pub fn new(
+        path: &Path,
+        source: &Path,
+        is_copied: fn(&[u8]) -> bool,
+        is_sound: IsSound,
+    ) -> Self {
         Self {
-            job: Job { path: path.into(), source: source.into(), is_copied },
+            job: Job { path: path.into(), source: source.into(), is_copied, is_sound },
             has_been_read: false,
             has_pending: false,
             is_stale: false,
@@ -112,9 +121,7 @@ impl Drop for RecordCopy {
 impl Job {
     fn read(&self) -> Result<Rows> {
         let Some(bytes) = durable::read_if_there(&self.path)? else { return Ok(Rows::new()) };
-        let parts = bytes.strip_prefix(HEADER).and_then(|it| it.split_first_chunk());
-        let body = parts.filter(|(checksum, body)| blake3::hash(body) == **checksum);
-        if let Some(rows) = body.and_then(|it| codec::decode(it.1).ok()) {
+        if let Some(rows) = parse(&bytes) {
             return Ok(rows);
         }
         let aside = name_aside(&self.path, "damaged");
@@ -128,7 +135,16 @@ impl Job {
         let mut rows = Database::open_snapshot(&self.source, i32::MAX, || false)?.saved()?;
         rows.retain(|it| (self.is_copied)(&it.0));
         rows.sort();
-        let (body, old) = (codec::encode(&rows), durable::read_if_there(&self.path)?);
+        let old = durable::read_if_there(&self.path)?;
+        for (key, copy) in old.as_deref().and_then(parse).unwrap_or_default() {
+            if let Ok(at) = rows.binary_search_by(|it| it.0.cmp(&key))
+                && rows[at].1 != copy
+                && !(self.is_sound)(&key, &rows[at].1)
+            {
+                rows[at].1 = copy;
+            }
+        }
+        let body = codec::encode(&rows);
         let bytes = [HEADER, blake3::hash(&body).as_bytes(), &body].concat();
         if old.map_or(!rows.is_empty(), |old| old != bytes) {
             // A link stays one.
@@ -138,4 +154,10 @@ impl Job {
         }
         Ok(bytes.len())
     }
+}
+
+/// `None` if the file is damaged.
+fn parse(file: &[u8]) -> Option<Rows> {
+    let (checksum, body) = file.strip_prefix(HEADER)?.split_first_chunk()?;
+    codec::decode(body).ok().filter(|_| blake3::hash(body) == *checksum)
 }

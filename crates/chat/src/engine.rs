@@ -137,8 +137,8 @@ impl Engine {
         let remedy = || format!("if {} never will open, move it away", chat.timeline.display());
         let mut timeline = Timeline::open(&chat.timeline, now.wall).with_context(remedy)?;
         chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
-        let record_copy =
-            RecordCopy::new(&chat.record_copy, &chat.timeline, Driver::is_irreplaceable);
+        let (is_copied, is_sound) = (Driver::is_irreplaceable, Driver::is_sound);
+        let record_copy = RecordCopy::new(&chat.record_copy, &chat.timeline, is_copied, is_sound);
         let mut engine = Self {
             driver: damage::open_driver(
                 network(&service, *membership),

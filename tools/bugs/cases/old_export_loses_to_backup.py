@@ -1,11 +1,12 @@
-"""An export of 0.3.0 has no dates, so the account's backup overrules it. What it had must not go in silence.
+"""An export of 0.3.0 has no dates, so the account's backup overrules what its node could not publish.
 
 Ada's node runs 0.3.0 and is cut off. She changes her name, ignores Bob, exports her account and imports it on a node that works.
-She must then have both changes, or have been told of them.
+She must then have both changes. With --told it will do that the answer names those that she lacks.
 
 --control: her node is not cut off.
 """
 
+import sys
 import time
 
 from founded import network
@@ -28,5 +29,6 @@ with network() as net:
     warning = moved.do("import", account=ada.do("export")["account"]).get("warning", "")
     need(within(20, lambda: not moved.do("me")["catching_up"]), "set-up: the account did not catch up")
     me = moved.do("me")
-    lost = [it for it in ("Present", bob.id) if it not in [me["name"], *me["ignored"]] and it not in warning]
-    finish(not lost, f"after the import she is {me['name']!r}, and has not heard of {lost}")
+    told = warning if "--told" in sys.argv else ""
+    lost = [it for it in ("Present", bob.id) if it not in [me["name"], *me["ignored"]] and it not in told]
+    finish(not lost, f"after the import she is {me['name']!r}, and has lost {lost}")

@@ -252,6 +252,14 @@ impl<E: Clone> Driver<E> {
         self.answer(id, |it| dead.contains(&it.id));
     }
 
+    /// The account is about to leave. A request that has come while it was in a direct room asks for nothing new.
+    pub(super) fn end_crossed_requests(&mut self, id: AccountId, room: RoomId) {
+        let is_present = |it: &Room| it.presences(id).next().is_some_and(|(_, it, _)| it.is_in);
+        if self.room(id, room).is_ok_and(|it| it.address.kind == Kind::Direct && is_present(it)) {
+            self.answer(id, |it| it.body.address.id() == room);
+        }
+    }
+
     /// Those that are listed, and those whose answer may be repeated.
     pub fn answerable(&self, id: AccountId) -> impl Iterator<Item = RecordId> {
         let inbox = self.account(id).into_iter().flat_map(|it| &it.inbox);

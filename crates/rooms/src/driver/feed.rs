@@ -13,6 +13,8 @@ const MAX_DOUBLINGS: u32 = 3;
 /// A topic whose keepers have yet to shorten their retention as others have is read at most this often.
 const RECHECK: Duration = Duration::from_secs(10);
 pub(super) const LONGEST_UNREAD: Duration = Duration::from_secs(3600);
+/// It follows the saved cursor of a [finished](Feed::is_finished) topic, and so is lost with any of its messages.
+const FINISHED: char = '\n';
 
 /// How recent a whole read must be.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +46,8 @@ pub(super) struct Feed<E> {
     pub source: Source,
     pub topic: Topic,
     pub cursor: Option<String>,
+    /// Its room has left it, and the cursor is past all that was sent there. Only an import can add to it.
+    is_finished: bool,
     read: Option<(Ticket, Start)>,
     stream: Option<Ticket>,
     /// It must be read to its end before it is followed again.
@@ -70,6 +74,7 @@ impl<E: Clone> Feed<E> {
             topic,
             unpaid: None,
             is_behind: false,
+            is_finished: false,
             end: None,
             cursor,
             read,
@@ -84,6 +89,16 @@ impl<E: Clone> Feed<E> {
 
     pub fn has_been_read(&self) -> bool {
         self.whole.is_some()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    pub fn set_finished(&mut self, cx: &mut Cx<E>, is_finished: bool) {
+        if std::mem::replace(&mut self.is_finished, is_finished) != is_finished {
+            self.save(cx);
+        }
     }
 
     /// Whether it must be read to its end, for the first time or again.
@@ -236,7 +251,7 @@ impl<E: Clone> Feed<E> {
 
     pub fn rewind(&mut self, cx: &mut Cx<E>, cursor: Option<String>) {
         self.stop(cx);
-        self.cursor = cursor;
+        (self.cursor, self.is_finished) = (cursor, false);
         self.save(cx);
     }
 
@@ -296,7 +311,15 @@ impl<E: Clone> Feed<E> {
     }
 
     pub fn save(&self, cx: &mut Cx<E>) {
-        cx.save(Slot::Cursor(self.source), self.cursor.clone().map(String::into_bytes));
+        let mut row = self.cursor.clone();
+        row.iter_mut().for_each(|it| it.extend(self.is_finished.then_some(FINISHED)));
+        cx.save(Slot::Cursor(self.source), row.map(String::into_bytes));
+    }
+
+    pub fn load(&mut self, row: &str) {
+        let finished = row.strip_suffix(FINISHED);
+        (self.cursor, self.is_finished) =
+            (Some(finished.unwrap_or(row).into()), finished.is_some());
     }
 
     fn begin(&mut self, cx: &mut Cx<E>, caller: Option<AccountId>) {

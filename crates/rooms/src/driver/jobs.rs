@@ -539,7 +539,8 @@ impl<E: Clone> Space<E> {
                 Need::Within(age) => Need::Within(PATIENCE + age * left as u32),
                 _ => Need::Any,
             };
-            for topic in self.topics.values_mut() {
+            let is_send = matches!(job.task, Task::Act(Action::Send { .. }));
+            for topic in self.topics.values_mut().filter(|it| !(is_send && it.feed.is_finished())) {
                 let need = if topic.open_until.is_some() { need } else { now_and_then };
                 is_read &=
                     topic.feed.require(cx, caller, job.number, need).map_err(Error::Network)?;

@@ -59,6 +59,7 @@ pub struct Driver<E> {
     /// The rooms that have a damaged row. They get no space, so none of their rows is touched.
     damaged: BTreeSet<RoomId>,
     refreshes: Vec<Refresh>,
+    unfinished: BTreeMap<AccountId, refresh::Unfinished>,
     blocked: Blocked,
     /// The rooms that have had an input since the last poll.
     touched: BTreeSet<RoomId>,
@@ -154,6 +155,7 @@ impl<E: Clone> Driver<E> {
             spaces,
             damaged,
             refreshes,
+            unfinished: BTreeMap::new(),
             blocked,
             touched,
             moved,
@@ -253,8 +255,8 @@ impl<E: Clone> Driver<E> {
             // Release 0.3.0 saved these, past entries that it could not read.
             Slot::Cursor(Source::Backup(_)) => {}
             Slot::Cursor(source) => {
-                let cursor = Some(String::from_utf8(value).ok()?);
-                self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
+                let row = String::from_utf8(value).ok()?;
+                self.feed(source).into_iter().for_each(|(feed, _)| feed.load(&row));
             }
         }
         Some(())
@@ -398,6 +400,9 @@ impl<E: Clone> Driver<E> {
     /// It gets one [`Output::Answer`] with this `call`.
     pub fn request(&mut self, now: Now, call: u64, account: AccountId, request: Request) {
         self.cx.now = now;
+        if let Request::In(room, Action::Leave) = request {
+            self.end_crossed_requests(account, room);
+        }
         if let Err(error) = self.start(call, account, request) {
             self.cx.push(Output::Answer(call, Err(error)));
         }

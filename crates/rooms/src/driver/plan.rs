@@ -255,7 +255,8 @@ impl<'a, E> Draft<'a, E> {
         let shown = amendments.iter().filter(|it| room.shows(it.origin, &it.post.byline()));
         let posts = shown.clone().map(|it| (it.post.id, it.post.author)).collect();
         self.records.extend(room.verdicts_on(&posts).cloned());
-        self.credentials = room.credentials_of(&shown.clone().map(|it| it.origin).collect());
+        let nodes = shown.clone().map(|it| it.origin).flat_map(|it| [it, self.cx.network.node]);
+        self.credentials = room.credentials_of(&nodes.collect());
         for payload in Message::carrying(shown) {
             self.last.push(self.to_messages(payload));
         }

@@ -3,6 +3,7 @@
 use base::codec;
 
 use super::{Driver, Slot};
+use crate::Room;
 use crate::room::Part;
 
 impl<E: Clone> Driver<E> {
@@ -12,6 +13,11 @@ impl<E: Clone> Driver<E> {
             codec::decode(key),
             Ok(Slot::Room(_, Part::Record(_) | Part::Credential(..) | Part::Secret(_)))
         )
+    }
+
+    /// Whether such a row is undamaged.
+    pub fn is_sound(key: &[u8], value: &[u8]) -> bool {
+        matches!(codec::decode(key), Ok(Slot::Room(id, part)) if Room::is_sound(id, part, value))
     }
 
     /// Takes in those of such rows that its rooms lack, as if their logs had brought them.

@@ -1,6 +1,7 @@
 //! Reads that an account waits for, and that belong to no one room.
 
 use std::mem;
+use std::time::Duration;
 
 use base::Instant;
 
@@ -13,6 +14,8 @@ use crate::{AccountId, Error, RoomId};
 
 /// Of one account.
 const MAX_REFRESHES: usize = 8;
+/// Many rooms can take longer to read than a call may, so a retry within this time goes on from its last try.
+const RETRY_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Refresh {
     call: u64,
@@ -22,6 +25,12 @@ pub(super) struct Refresh {
     unread: Vec<Source>,
     /// Those whose messages have yet to be read.
     rooms: Vec<RoomId>,
+}
+
+/// A refresh that ran out of time with rooms left to read. What has been read since it came counts for its retry.
+pub(super) struct Unfinished {
+    number: u64,
+    until: Instant,
 }
 
 impl<E: Clone> Driver<E> {
@@ -35,7 +44,11 @@ impl<E: Clone> Driver<E> {
         if self.refreshes.iter().filter(|it| it.account == account).count() >= MAX_REFRESHES {
             return Err(Error::Busy);
         }
-        let (number, deadline) = (self.cx.number(), self.cx.now.instant + PATIENCE);
+        let now = self.cx.now.instant;
+        self.unfinished.retain(|_, it| it.until > now);
+        let last_try = if rooms.is_empty() { None } else { self.unfinished.remove(&account) };
+        let (number, deadline) =
+            (last_try.map_or(self.cx.number(), |it| it.number), now + PATIENCE);
         self.refreshes.push(Refresh { call, account, number, deadline, unread, rooms });
         Ok(())
     }
@@ -45,7 +58,13 @@ impl<E: Clone> Driver<E> {
             let result = match self.read_for(&mut refresh) {
                 Err(error) => Err(Error::Network(error)),
                 Ok(()) if refresh.unread.is_empty() && refresh.rooms.is_empty() => Ok(Done::Ok),
-                Ok(()) if self.cx.now.instant >= refresh.deadline => Err(Error::Stale),
+                Ok(()) if self.cx.now.instant >= refresh.deadline => {
+                    if !refresh.rooms.is_empty() {
+                        let (number, until) = (refresh.number, self.cx.now.instant + RETRY_WITHIN);
+                        self.unfinished.insert(refresh.account, Unfinished { number, until });
+                    }
+                    Err(Error::Stale)
+                }
                 Ok(()) => {
                     self.refreshes.push(refresh);
                     continue;

@@ -51,7 +51,7 @@ pub(super) struct Space<E> {
     next_upkeep: Instant,
     pub expiry: Expiry,
     pub entrance: Option<Entrance<E>>,
-    /// All its topics have been read since the start.
+    /// All its topics have been read since the start, or were finished before it.
     pub has_read: bool,
     /// As its users were last told.
     is_held_up: bool,
@@ -162,7 +162,10 @@ impl<E: Clone> Space<E> {
             Source::Inbox(_) | Source::Backup(_) => {}
             Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
             Source::Messages(..) => {
-                for message in Message::open_all(payload, id, origin, sent_at) {
+                // An author can sign for any node, so only a node that the room hears can carry what names another.
+                let is_heard = self.room.hears(&origin);
+                let all = Message::open_all(payload, id, origin, sent_at).into_iter();
+                for message in all.filter(|it| is_heard || it.origin == origin) {
                     self.room.note_copy(message.post.id, message.post.author, sent_at);
                     self.expiry.spare(&message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
@@ -194,7 +197,8 @@ impl<E: Clone> Space<E> {
         if self.log.has_been_read() && !self.accounts.is_empty() {
             self.log.watch_retention(cx, self.room.retention(&cx.network));
             self.drive_topics(cx);
-            if !self.has_read && self.topics.values().all(|it| it.feed.has_been_read()) {
+            let is_read = |it: &MessageTopic<E>| it.feed.has_been_read() || it.feed.is_finished();
+            if !self.has_read && self.topics.values().all(is_read) {
                 self.has_read = true;
                 self.newcomers.clear();
                 let entered = self.end_entrance(cx);
@@ -274,14 +278,18 @@ impl<E: Clone> Space<E> {
                 topic.left_at = Some(cx.now.instant);
                 topic.feed.catch_up();
             }
-            if is_in_use || (may_be_alone && topic.open_until.is_some()) {
+            if topic.feed.is_finished() && !is_in_use {
+                topic.open_until = None;
+            } else if is_in_use || (may_be_alone && topic.open_until.is_some()) {
                 topic.open_until = Some(cx.now.instant + LINGER);
+                topic.feed.set_finished(cx, false);
             } else if topic.open_until.is_some_and(|until| until <= cx.now.instant)
                 // One who was removed can go on filling it.
                 && topic.feed.has_all_so_far(cx)
             {
                 topic.open_until = None;
                 topic.feed.stop(cx);
+                topic.feed.set_finished(cx, true);
             }
             let is_followed = followed.contains(key);
             topic.feed.drive(cx, is_in_use || is_followed);

@@ -9,9 +9,11 @@ use base::{NodeId, Stamp, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Room;
-use crate::record::{Signed, decode};
-use crate::{KeyId, RecordId};
+use super::{Carrier, Room};
+use crate::crypto::Secret;
+use crate::packet::credential_id;
+use crate::record::{Change, Signed, decode};
+use crate::{KeyId, RecordId, RoomId};
 
 /// Names a row. The head sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,6 +83,21 @@ impl Room {
             Part::Checked => self.keyring.checked = decode(value)?,
         }
         Some(())
+    }
+
+    /// Whether the row of a record, a credential or a key is what its name says.
+    pub(crate) fn is_sound(room: RoomId, part: Part, value: &[u8]) -> bool {
+        match part {
+            Part::Record(id) => {
+                codec::decode_prefix(value).is_ok_and(|((bytes, Carrier { .. }), _)| {
+                    Signed::<Change>::trust(bytes, &room).is_some_and(|it| it.id == id)
+                })
+            }
+            Part::Credential(_, id) => codec::decode_prefix(value)
+                .is_ok_and(|((it, Stamp(_)), _)| credential_id(&it) == id),
+            Part::Secret(id) => decode::<(Secret, Stamp)>(value).is_some_and(|it| it.0.id() == id),
+            _ => false,
+        }
     }
 
     fn row(&self, id: RecordId, value: &impl Serialize) -> Vec<u8> {

@@ -294,3 +294,19 @@ fn many_accounts_of_one_node_cost_none_of_its_other_invitations() {
     assert_eq!(declined, senders, "each is listed once");
     world.import(bob);
 }
+
+#[test]
+fn a_request_that_crossed_ones_own_is_not_listed_after_a_leave_but_a_later_one_is() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    world.nodes[bob.node].lag = 3 * SECOND;
+    let calls = [(ada, bob), (bob, ada)].map(|(it, to)| world.start(it, Request::Direct(to.id)));
+    let [Ok(Done::Joined(room)), Ok(_)] = calls.map(|it| world.finish(it)) else { panic!() };
+    world.run(10 * SECOND);
+    assert_eq!(world.account(bob).unanswered().count(), 1, "set-up: they have not crossed");
+    world.act(bob, room, Action::Leave);
+    world.run(10 * SECOND);
+    assert_eq!(world.invitations(bob), []);
+    world.say(ada, room, "are you there?");
+    world.run(10 * SECOND);
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}

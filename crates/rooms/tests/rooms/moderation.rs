@@ -336,3 +336,27 @@ fn a_renamed_retry_is_the_same_message_as_a_first_try_that_is_stored_after_it() 
     assert_eq!(world.try_to(ada, room, keyed("once")), world.finish(first));
     world.all_see(&all, room, &["once"]);
 }
+
+#[test]
+fn a_node_that_a_room_does_not_hear_cannot_carry_a_reaction_in_anothers_name() {
+    for is_revoked in [false, true] {
+        let (mut world, [ada]) = World::of(["Ada"]);
+        let node = world.add_node(is_revoked);
+        let (eve, room) = (world.add_account(node, "Eve"), world.room(Kind::Public, &[ada]));
+        let (link, message) = (world.link(ada, room), world.say(ada, room, "hers"));
+        if is_revoked {
+            world.enter(eve, Request::Join(link));
+            world.revoke(node);
+        }
+        world.run(5 * SECOND);
+        let content =
+            record::Content::Reaction { message, version: 1, emoji: "👍".into(), is_on: true };
+        let post = record::Post { salt: [0; 8], name: "advert".into(), after: [].into(), content };
+        let hers = world.shown(ada.node, room)[0].clone();
+        let post = record::Signed::sign(&world.account(eve).key, &(room, hers.origin), post);
+        let payload = Message::carrying([&Message { post, ..hers }].into_iter()).remove(0);
+        world.inject(node, &link.address.messages(world.network(), None), payload, SECOND);
+        world.run(5 * SECOND);
+        assert_eq!(world.shown(ada.node, room).len(), 1, "her reaction is shown");
+    }
+}

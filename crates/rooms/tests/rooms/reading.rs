@@ -180,3 +180,45 @@ fn a_join_looks_first_at_a_room_whose_log_its_node_has_yet_to_read_for_another()
     let driver = &world.nodes[bob.node].driver;
     assert_eq!(driver.shared_room(cy.id, &Request::Join(link)), Some(link.address));
 }
+
+#[test]
+fn a_refresh_that_takes_longer_than_a_call_goes_on_in_its_retry_and_in_no_later_call() {
+    let (mut world, [bob]) = World::of(["Bob"]);
+    let room = world.room(Kind::Public, &[bob]);
+    world.run(5 * SECOND);
+    world.nodes[bob.node].queue = 10 * SECOND;
+    let mut refresh = || world.ask(bob, Request::RefreshNews(vec![room]));
+    assert_eq!(refresh(), Err(Error::Stale));
+    assert!((0..3).any(|_| refresh().is_ok()), "each retry begins anew");
+    assert_eq!(refresh(), Err(Error::Stale));
+}
+
+#[test]
+fn a_restart_waits_for_an_old_topics_keepers_only_if_the_node_had_not_finished_it() {
+    for (has_finished, loses_rooms) in [(true, false), (false, false), (true, true)] {
+        let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+        let room = world.room(Kind::Private, &all);
+        let old = Modified::of(&world, ada, room).topics(&world)[1].id();
+        world.run(5 * SECOND);
+        world.nodes[bob.node].is_cut_off = !has_finished;
+        world.say(ada, room, "first");
+        world.act(ada, room, remove(cy));
+        world.run(120 * SECOND);
+        world.unreadable.insert(old);
+        if loses_rooms {
+            world.lose_rooms(bob.node)
+        } else {
+            world.restart(bob.node)
+        }
+        world.nodes[bob.node].is_cut_off = false;
+        world.say(ada, room, "second");
+        world.run(120 * SECOND);
+        let is_served = has_finished && !loses_rooms;
+        assert_eq!(world.nodes[bob.node].driver.is_catching_up(room), !is_served);
+        assert_eq!(world.try_to(bob, room, send("his")).is_ok(), is_served);
+        assert!(world.try_to(bob, room, Action::CatchUp).is_err(), "a page could lack an import");
+        world.unreadable.clear();
+        world.run(30 * SECOND);
+        assert_eq!(world.texts(bob, room)[..2], ["first", "second"]);
+    }
+}

@@ -332,3 +332,23 @@ fn any_member_carries_a_leavers_reaction_with_what_shows_it_and_nobody_carries_a
     let shown = world.shown(cy.node, room).into_iter().map(|it| Done::Sent(it.post.id));
     assert_eq!(Vec::from_iter(shown), [reaction]);
 }
+
+#[test]
+fn a_carried_reaction_is_shown_though_its_carrier_has_left_too() {
+    let (mut world, [ada, bob, cy, dee]) = World::of(["Ada", "Bob", "Cy", "Dee"]);
+    let room = world.room(Kind::Public, &[ada, bob, cy]);
+    let message = world.say(ada, room, "hers");
+    let content =
+        record::Content::Reaction { message, version: 1, emoji: "👍".into(), is_on: true };
+    let reaction = world.act(bob, room, Action::Send { content, key: None });
+    world.act(bob, room, Action::Leave);
+    world.run(RETENTION * 9 / 10);
+    let posts = Vec::from_iter(world.shown(cy.node, room).into_iter().skip(1).cloned());
+    world.ask(cy, Request::Carry(room, posts)).unwrap();
+    world.act(cy, room, Action::Leave);
+    world.run(RETENTION * 19 / 20);
+    world.admit(ada, room, dee);
+    world.run(5 * SECOND);
+    let shown = world.shown(dee.node, room).into_iter().map(|it| Done::Sent(it.post.id));
+    assert_eq!(Vec::from_iter(shown), [reaction]);
+}

@@ -44,6 +44,8 @@ pub struct Node {
     pub lag: Duration,
     /// How long its next publish waits before it leaves.
     pub stall: Duration,
+    /// Each of its reads waits so long for its turn.
+    pub queue: Duration,
     pub reads: usize,
     pub lists: usize,
     pub mishap: Option<Mishap>,
@@ -88,6 +90,8 @@ pub struct World {
     pub told_retention: Duration,
     /// The accounts that cannot pay for reads.
     pub broke: BTreeSet<AccountId>,
+    /// The topics that have too few keepers for a page.
+    pub unreadable: BTreeSet<TopicId>,
     pub answers: BTreeMap<u64, (Answer, Instant)>,
     mint: Mint,
     events: BTreeMap<(Instant, u64), (usize, u32, Event)>,
@@ -106,6 +110,7 @@ impl World {
             is_stormy,
             told_retention: RETENTION,
             broke: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
             answers,
             mint,
             events,
@@ -149,6 +154,7 @@ impl World {
             is_cut_off,
             lag,
             stall: Duration::ZERO,
+            queue: Duration::ZERO,
             reads,
             lists: 0,
             mishap: None,
@@ -411,6 +417,7 @@ impl World {
                     retention: Some(self.told_retention),
                 };
                 let (page, delay) = (self.luck(index).map(|()| page), self.delay());
+                let page = if self.unreadable.contains(&topic) { Err("no keepers") } else { page };
                 self.plan(index, delay, Event::Page(ticket, page));
             }
         }
@@ -457,7 +464,8 @@ impl World {
                     return driver.on_unpaid(ticket, "over quota");
                 }
                 *reads += 1;
-                let (from, delay) = (after.map_or(0, |it| it.parse().unwrap()), self.delay());
+                let from = after.map_or(0, |it| it.parse().unwrap());
+                let delay = self.nodes[index].queue + self.delay();
                 let until = until.map(|it| it.parse().unwrap());
                 self.plan(index, delay, Event::Read(ticket, topic.id(), from, extent, until));
             }
