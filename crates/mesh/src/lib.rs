@@ -12,7 +12,6 @@ mod health;
 mod keeper;
 mod link;
 mod machine;
-mod order;
 mod overlay;
 mod refusals;
 mod slots;

@@ -7,7 +7,7 @@ mod check;
 const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
     &["api"],
-    &["machine", "calls", "order", "refusals", "turns"],
+    &["machine", "calls", "refusals", "turns"],
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],

@@ -7,10 +7,10 @@ use membership::Directory;
 
 use super::book::{Book, Chapter};
 use super::calls::{Action, Calls};
+use super::order::Senders;
 use super::strays::{Closing, Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
-use crate::order::Senders;
 use crate::wire::chapter::MARGIN;
 
 /// A chapter that has failed a publish gets no other for this long.
@@ -100,7 +100,7 @@ impl Writes {
         if now >= deadline {
             return Some(Err(reason));
         }
-        let record = self.senders.envelop(now, call, record);
+        let record = self.senders.send(call, record.topic(), record);
         calls.push(Action::Republish { call, record, deadline });
         None
     }
@@ -129,9 +129,10 @@ impl Writes {
                 self.place(now, (book, directory), (call, &record), deadline)
             };
             if let Some(placed) = placed {
-                let record = self.senders.envelop(now, call, placed);
+                let record = self.senders.send(call, book.topic, placed);
                 calls.push(Action::Republish { call, record, deadline });
             } else {
+                self.senders.on_refused(call);
                 calls.reply(call, Reply::Published(Err(reason)));
             }
         }
@@ -143,6 +144,7 @@ impl Writes {
         {
             let reason =
                 if late.reason == Refusal::Full { late.reason } else { Refusal::Unreachable };
+            self.senders.on_refused(late.call);
             calls.reply(late.call, Reply::Published(Err(reason)));
         }
         self.senders.tick(now);

@@ -11,7 +11,6 @@ mod frames;
 mod gossip;
 mod keeper;
 mod ledger;
-mod order;
 mod overlay;
 mod saved;
 mod status;
@@ -39,7 +38,6 @@ use crate::keeper::Keeper;
 use crate::keeper::auditor::Auditor;
 use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
-use crate::order::{Order, Senders};
 use crate::overlay::Overlay;
 use crate::overlay::twin::Twin;
 use crate::standstill::Standstill;
@@ -79,7 +77,6 @@ pub struct Core {
     keys: KeyCache,
     streams: Streams,
     chapters: Chapters,
-    order: Order,
     calls: OpenCalls,
     turns: Turns,
 
@@ -108,7 +105,6 @@ impl Machine for Core {
             .min(self.transfer_next_wake())
             .min(self.client_next_wake())
             .min(self.streams_next_wake())
-            .min(self.order.next_wake())
     }
 }
 
@@ -116,7 +112,6 @@ impl Core {
     pub fn new(setup: Setup, now: Now) -> Self {
         let Setup { identity, charter, .. } = setup;
         let (id, mut saved) = (identity.id(), Saved(setup.saved));
-        let restarted = (!saved.0.is_empty()).then_some(now.instant);
         let mut ledger = Ledger::new(
             setup.ledger,
             identity.clone(),
@@ -196,8 +191,8 @@ impl Core {
             keys: KeyCache::default(),
             streams: Streams::default(),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
-                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
-            order: Order::default(),
+                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1))
+                .with_senders(now, saved.take_one(Shelf::Senders)),
             calls: OpenCalls::default(),
             turns: Turns::default(),
 
@@ -205,7 +200,6 @@ impl Core {
             out: Vec::new(),
         };
         saved.take(Shelf::Voided).iter().for_each(|it| core.save(Shelf::Voided, &it.0, None));
-        *core.chapters.senders() = Senders::new(restarted);
         core.overlay(Overlay::on_directory);
         core.twin.handle_start(now.instant, core.gossip.directory());
         core
@@ -235,6 +229,9 @@ impl Core {
             Input::Stop => {
                 self.ledger.allowances_mut().save_all(now);
                 self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now));
+                if let Some(senders) = self.chapters.save_senders(self.now) {
+                    self.save(Shelf::Senders, &[], Some(senders));
+                }
             }
             Input::LinkUp { link, peer, address, dialed } => {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
@@ -320,7 +317,6 @@ impl Core {
             | Command::More { .. }
             | Command::Listen { .. }
             | Command::CatchUp
-            | Command::Sweep
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),
@@ -363,7 +359,6 @@ impl Core {
     }
 
     fn on_wake(&mut self) {
-        self.order_wake();
         self.turns_wake();
         self.client_wake();
         self.streams_wake();
@@ -384,7 +379,6 @@ impl Core {
             self.streams_tick();
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
-            self.order.tick(self.now.instant);
             self.turns_tick();
             self.calls_tick();
             self.overlay_tick();

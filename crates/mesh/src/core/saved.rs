@@ -31,7 +31,7 @@ pub enum Shelf {
     Floors = b'x',
     /// Only release 0.4.0 wrote these, and a start removes them.
     Voided = b'v',
-    // Release 0.4.0 may have left one value under `s`.
+    Senders = b's',
 }
 
 /// The saves that are not yet on disk.

@@ -67,21 +67,6 @@ impl Cursor {
         !self.parts().all(has_stood) && !self.parts().any(|it| it.lone.has_lapsed)
     }
 
-    /// Whether some message behind it was on only one of the keepers that were read.
-    pub(crate) fn has_lone(&self) -> bool {
-        self.parts().any(|it| !it.lone.is_empty())
-    }
-
-    /// Whether the read that gave it may have passed messages over.
-    pub(crate) fn has_broken_lap(&self) -> bool {
-        self.parts().any(|it| it.lap.as_ref().is_some_and(|lap| lap.marks.are_broken()))
-    }
-
-    /// How far all its laps cover, if any is under way.
-    pub(crate) fn lap_covers(&self) -> Option<Stamp> {
-        self.parts().filter_map(|it| Some(it.lap.as_ref()?.marks.covered())).min()
-    }
-
     /// The cursors of the home, and of each chapter that it names.
     fn parts(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(self.bookmark.iter().flat_map(|it| &it.named))

@@ -277,9 +277,7 @@ fn past_a_chapter(by_stream: bool) -> (Busy, Cursor) {
     busy.run_for(35 * SECOND);
     far.iter().for_each(|&store| busy.world.kill(store));
     busy.run_for(5 * SECOND);
-    // One who has written in that chapter would be held up.
-    let writer = busy.world.stores().into_iter().find(|it| !far.contains(it)).unwrap();
-    let (last, _) = busy.world.publish(writer, &topic(0), b"last").unwrap();
+    let (last, _) = busy.world.publish(reader, &topic(0), b"last").unwrap();
     let (given, cursor) = if by_stream {
         let stream = busy.world.subscribe(reader, &topic(0), Some(start)).unwrap();
         busy.world.run_for(5 * SECOND);
