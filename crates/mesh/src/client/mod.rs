@@ -118,8 +118,8 @@ pub struct Unplaced {
 enum Purpose {
     /// One call for each record.
     Publish(Vec<Call>),
-    /// A publish that has spent some of its time [waiting](retries), and [`Retry::cut_short`].
-    Retry(Call, u8),
+    /// Publishes that have spent some of their time [waiting](retries), and the first's [`Retry::cut_short`].
+    Retry(Vec<Call>, u8),
     History(Box<Paging>),
     /// Another part, with its ticket.
     Inquiry(u64),
@@ -130,8 +130,7 @@ enum Purpose {
 impl Publishers for Purpose {
     fn calls(&self) -> Option<&[Call]> {
         match self {
-            Self::Publish(calls) => Some(calls),
-            Self::Retry(call, _) => Some(std::slice::from_ref(call)),
+            Self::Publish(calls) | Self::Retry(calls, _) => Some(calls),
             _ => None,
         }
     }
@@ -413,8 +412,16 @@ impl Client {
         if retry.is_hopeless() {
             return self.reply(call, Reply::Published(Err(Refusal::Unreachable)));
         }
-        let task = self.task(cx, Work::Store(retry.record.into()), Whom::Any, deadline, Some(call));
-        self.errands.start(cx, Purpose::Retry(call, cut_short), Task { gated: true, ..task });
+        // Requests overtake each other, so those that have waited behind it share its own.
+        let (place, mut calls) = (retry.record.topic(), vec![call]);
+        let mut records = Filling::new(retry.record);
+        let mut add =
+            |it: &Record| it.topic() == place && records.add(it.clone(), usize::MAX).is_ok();
+        while let Some(next) = self.retries.take_follower(cx.net.now, call, &mut add) {
+            calls.push(next);
+        }
+        let task = self.task(cx, Work::Store(records.finish()), Whom::Any, deadline, Some(call));
+        self.errands.start(cx, Purpose::Retry(calls, cut_short), Task { gated: true, ..task });
     }
 
     fn in_history(&mut self, cx: &Context, call: impl FnOnce(&mut History, &Outlook)) {
@@ -448,7 +455,7 @@ impl Client {
             bundle.iter().for_each(|it| self.retries.on_failed(now, it, cut_short));
         }
         let purpose = match purpose {
-            Purpose::Retry(call, _) => Purpose::Publish(vec![call]),
+            Purpose::Retry(calls, _) => Purpose::Publish(calls),
             other => other,
         };
         match purpose {

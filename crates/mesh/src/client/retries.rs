@@ -106,6 +106,19 @@ impl Retries {
         self.waiting.first_entry().filter(|it| it.key().0 <= now).map(|it| it.remove())
     }
 
+    /// The next that is due, if it is of the same user's session as `first`, and `add` takes its record.
+    pub fn take_follower(
+        &mut self,
+        now: Instant,
+        first: Call,
+        add: impl FnOnce(&Record) -> bool,
+    ) -> Option<Call> {
+        let entry = self.waiting.first_entry().filter(|it| it.key().0 <= now)?;
+        let next = entry.get();
+        let follows = first.user() != 0 && next.call.session == first.session;
+        (follows && !next.is_hopeless() && add(&next.record)).then(|| entry.remove().call)
+    }
+
     pub fn tick(&mut self, now: Instant) {
         while self.failed.front().is_some_and(|it| now - it.1.at > PAUSE) {
             self.failed.pop_front();

@@ -226,7 +226,11 @@ fn a_stream_gets_a_retry_after_repair_though_a_witness_reports_it_before_the_roo
 
 #[test]
 fn a_connections_later_publish_does_not_pass_its_retry() {
-    let (mut world, retry) = after_a_failed_publish([0, 1]);
+    (1..=20).for_each(assert_that_a_later_publish_follows_a_retry);
+}
+
+fn assert_that_a_later_publish_follows_a_retry(seed: u64) {
+    let (mut world, retry) = fail_a_publish(World::running(lossy(seed, 5, 2)), &[0, 1]);
     let writer = world.relays()[0];
     let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
     let sent = [retry, world.seal(writer, world.now(), &topic(0), b"later")];
@@ -241,7 +245,7 @@ fn a_connections_later_publish_does_not_pass_its_retry() {
     }
     world.run_for(10 * SECOND);
     let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
-    assert_eq!(given, sent.map(|it| it.key()));
+    assert_eq!(given, sent.map(|it| it.key()), "seed {seed}");
 }
 
 /// Its stamp says nothing of when it was first tried.
