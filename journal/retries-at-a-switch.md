@@ -19,7 +19,9 @@ Each then tried again by its own timer. Requests rose from 70 to 330 in half a s
 
 On sixteen seeds the last left 7 of 12,800, and 4 together with the third. That one was left out, since it would add retries to a real overload.
 
-**Test.** `nothing_is_refused_at_the_switch_of_a_leave_among_stores_that_are_short_of_cpu`, which was expected to fail.
+**Test.** `retries_crowd_out_no_switch…` runs 48 seeds. A third must refuse nothing, and all together at most 72, where the unmended code would refuse about 440.
+It replaced a test of seed 0 alone, which any change of the core's timing failed with a chance of about one in three.
+On those 48 seeds 0.4.0 refuses 30 requests in 16 runs, and 711ed653 refuses 43 in 21. Whether that difference is real is not known.
 
 **Cost.** None at a calm node. At a strained one, a request can learn up to 400 ms later that its group serves again.
 

@@ -320,19 +320,24 @@ fn nothing_is_refused_though_a_future_keeper_dies_just_before_the_switch() {
     assert_eq!(run.refused, 0, "requests are refused");
 }
 
+/// Retries that take no turns cost about nine requests a switch.
 #[test]
-fn nothing_is_refused_at_the_switch_of_a_leave_among_stores_that_are_short_of_cpu() {
-    assert_no_refusal_at_a_slow_switch(0);
+fn retries_crowd_out_no_switch_of_a_leave_among_stores_that_are_short_of_cpu() {
+    let refused: Vec<_> = (0..48).into_par_iter().map(refused_at_a_slow_switch).collect();
+    let clean = refused.iter().filter(|it| **it == 0).count();
+    assert!(clean >= 16 && refused.iter().sum::<usize>() <= 72, "{refused:?}");
 }
 
 /// The keepers' own comparisons can queue for longer than a request may wait.
 #[test]
 #[should_panic(expected = "the switch refuses requests")]
 fn no_switch_among_stores_that_are_short_of_cpu_sheds_a_request() {
-    (1..24).for_each(assert_no_refusal_at_a_slow_switch);
+    for seed in 0..24 {
+        assert_eq!(refused_at_a_slow_switch(seed), 0, "the switch refuses requests");
+    }
 }
 
-fn assert_no_refusal_at_a_slow_switch(seed: u64) {
+fn refused_at_a_slow_switch(seed: u64) -> usize {
     let mut run = Run::begin(seed, Change::Leave, MESSAGES);
     for store in run.world.stores() {
         run.world.set_frame_time(store, Duration::from_millis(6));
@@ -340,7 +345,7 @@ fn assert_no_refusal_at_a_slow_switch(seed: u64) {
     run.until_switched();
     let before = run.refused;
     (0..400).for_each(|_| run.step());
-    assert_eq!(run.refused, before, "the switch refuses requests");
+    run.refused - before
 }
 
 #[test]
