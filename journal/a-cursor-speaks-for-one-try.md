@@ -26,7 +26,17 @@ They now begin readers between tries, owe them the retry, and resume from the mi
 | 55 | A failed try was carried from its chapter to its home, where it arrived like a publish. The retry came 4.3 s later, and so did not arrive anew. | What is carried arrives as a copy. |
 | 910862 | A new stream dates all that went by at its own start, so a retry 3.8 s after that passed for the same try. | A publish counts as a retry from 1 s after the start. |
 
-**What is left,** by reading. Within that second the stream relies on its root, which knows the true times. A relay that passes a stream on dates what went by in the same way, with all 5 s.
+A later run found a third, in seed 71. Keepers let a failed try that cannot settle arrive anew, and that *echo* passed for a try. The real retry came 3.5 s after it, and the root took them for one.
+With repair held off for 12 s, a stream that began 2, 4 or 6 s after it missed the retry, and now none does.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| the echo arrives as a copy | An acknowledged retry can be echoed too. No keeper would then show its publish, and a stream could take it for old. |
+| refuse a publish for 5 s after an echo | Three other keepers can take it, and echoes may come every 2 s. |
+| mark it in the arrival's last three bits | One in eight publishes of 0.4.0 would pass for an echo, and could be repeated. |
+| **mark it in the last byte** | Chosen. It is a publish in all else. It moves the arrival clock by up to 256 µs, and needs upgraded keepers. |
+
+**What is left,** by reading. Within that second the stream relies on its root, which knows the true times, and a sweep just then can pass a retry that the root has sent. A relay that passes a stream on dates what went by in the same way, with all 5 s.
 
 Of 130 fresh seeds, 70 had a reader between tries, and one failed. In 7710075 a poller missed a message that was acknowledged at its first try, in a chapter, beside a keeper that lies and an arrival clock 256 s ahead.
 That is not traced. Later changes have probably moved that seed.

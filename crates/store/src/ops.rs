@@ -38,8 +38,16 @@ impl Came {
 
 /// Whether `arrived` is a publish's, and later than a copy's at `last`. That is a retry however soon it
 /// comes: its sender waits [`REARRIVAL`] after a failure, but cannot know when repair has copied that try.
+/// Nor can it know of an [echo](is_echo).
 pub fn follows_copy(last: Stamp, arrived: Stamp) -> bool {
-    Came::of(last) == Came::Copied && Came::of(arrived) == Came::Published && arrived > last
+    let was_repaired = Came::of(last) == Came::Copied || is_echo(last) && !is_echo(arrived);
+    was_repaired && Came::of(arrived) == Came::Published && arrived > last
+}
+
+/// Whether a keeper has let its own copy of a publish arrive anew, with no try behind that. A whole byte
+/// says so, since the publishes of 0.4.0 end in any bits, and one that passes for an echo may be repeated.
+pub fn is_echo(arrival: Stamp) -> bool {
+    arrival.0 % 256 == 0xA5
 }
 
 /// Where an arrival clock goes on that had been used up, with 146,000 years to run.

@@ -40,8 +40,20 @@ impl ArrivalClock {
     }
 
     pub fn next(&mut self, now: Instant, came: Came) -> Stamp {
+        self.next_that(now, |it| Came::of(it) == came && !store::is_echo(it))
+    }
+
+    /// The arrival of our own copy, which `came` in that way and is to arrive anew.
+    pub fn again(&mut self, now: Instant, came: Came) -> Stamp {
+        match came {
+            Came::Published => self.next_that(now, store::is_echo),
+            Came::Copied | Came::Backdated => self.next(now, came),
+        }
+    }
+
+    fn next_that(&mut self, now: Instant, fits: impl Fn(Stamp) -> bool) -> Stamp {
         self.last = self.read(now).max(Stamp(self.last.0 + 1));
-        while Came::of(self.last) != came {
+        while !fits(self.last) {
             self.last.0 += 1;
         }
         self.last

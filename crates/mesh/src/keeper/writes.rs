@@ -295,7 +295,7 @@ impl Writes {
             match task {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
                 Task::Copy { record, stored_at, occasion: Occasion::Again(came), .. } => {
-                    let arrived = self.clock.next(now.instant, came);
+                    let arrived = self.clock.again(now.instant, came);
                     self.begin(
                         now.instant,
                         Append { record, arrived, stored_at, copy: false },

@@ -318,3 +318,25 @@ fn the_cursor_of_a_failed_try_gets_its_retry() {
         assert_that_cursors_get_a_retry(&mut world, cursors, &record);
     }
 }
+
+/// Repair is late, so that the takers' copies arrive anew. The listener keeps the root at work meanwhile.
+#[test]
+fn a_stream_that_begins_just_after_an_echo_of_the_first_try_gets_the_retry() {
+    let misses = |seconds: &u32| {
+        let mut world = World::running(lossy(1, 5, 2));
+        world.subscribe(world.relays()[0], &topic(0), None).unwrap();
+        let (mut world, record) = fail_a_publish(world, &[0, 1]);
+        let keepers = keepers(&world);
+        let cut = world.sever(&keepers[..2], &keepers[2..]);
+        world.run_for(12 * SECOND);
+        world.heal(cut);
+        world.run_for(*seconds * SECOND);
+        let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
+        let retry = world.command(world.relays()[0], Command::Retry(record));
+        assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+        world.run_for(90 * SECOND);
+        world.events(stream).is_empty()
+    };
+    let missed: Vec<_> = (0..30).step_by(2).filter(misses).collect();
+    assert!(missed.is_empty(), "the stream misses the retry after {missed:?} s");
+}
