@@ -36,7 +36,10 @@ With repair held off for 12 s, a stream that began 2, 4 or 6 s after it missed t
 | mark it in the arrival's last three bits | One in eight publishes of 0.4.0 would pass for an echo, and could be repeated. |
 | **mark it in the last byte** | Chosen. It is a publish in all else. It moves the arrival clock by up to 256 µs, and needs upgraded keepers. |
 
-**What is left,** by reading. Within that second the stream relies on its root, which knows the true times, and a sweep just then can pass a retry that the root has sent. A relay that passes a stream on dates what went by in the same way, with all 5 s.
+Seed 0 with empty disks showed a fourth. A retry came 0.2 s after a stream's start, and its batch began a sweep. The page took it for the try that had gone by, and moved the marks past the batch.
+A sweep now gives such a retry from the batches that it has held.
+
+**What is left,** by reading. Within its first second a stream relies on its root, which knows the true times. A relay that passes a stream on dates what went by in the same way, with all 5 s.
 
 Of 130 fresh seeds, 70 had a reader between tries, and one failed. In 7710075 a poller missed a message that was acknowledged at its first try, in a chapter, beside a keeper that lies and an arrival clock 256 s ahead.
 That is not traced. Later changes have probably moved that seed.

@@ -205,6 +205,7 @@ impl Sweep {
         let is_short = tally.lacks_any(&self.listed);
         let mut held = self.held.into_iter().peekable();
         while let Some(batch) = held.next_if(|batch| !tally.lacks_straggler(batch)) {
+            tally.give_overtaken(now, &batch);
             _ = tally.take(now, &batch, true);
         }
         tally.given.join();

@@ -324,6 +324,25 @@ impl Tally {
         Ok(())
     }
 
+    /// Gives the retries in `batch` that a page has left out, taking them for tries that went by before the
+    /// stream began. The root has sent them, and only it knows when those came.
+    pub fn give_overtaken(&mut self, now: Instant, batch: &Opened) {
+        for Report { keeper, arrivals, .. } in &batch.reports {
+            let since = self.cursor.marks.since(*keeper);
+            for &(arrived, print) in arrivals.iter().filter(|it| it.0 <= since) {
+                let outset = self.outset.as_deref();
+                if let Some(Some(message)) = batch.messages.get(&print)
+                    && outset.is_some()
+                    && Outset::is_publish_since(outset, *keeper, arrived)
+                    && self.had.has(print)
+                    && self.given.judge(message) == Novelty::New
+                {
+                    self.give_out_of_turn(now, message, arrived);
+                }
+            }
+        }
+    }
+
     /// History is about to be read, and `keepers` have reported this far. If one of them cannot be
     /// read, its next reports still follow on.
     pub fn expect(&mut self, keepers: &Marks) {
