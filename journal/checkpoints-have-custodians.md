@@ -42,7 +42,7 @@ A copy is adopted only while there is no link, as if the peer had shown it. If t
 **Wrong at first.** Each custodian took a token of its own from the limit on prompt frames, so on a busy node the first starved the second. `a_new_checkpoint_outlasts_both_its_ends…` showed it.
 
 **A flood outran the disk.** The rows were bounded, but their saves were not: each made-up copy queued a write and then a removal, ahead of the ledger's own saves, and on a slow or full disk that queue grew without end: 507,263 saves waited after 460,000 copies.
-It is still open. Commit 927fa438 passes that test: one batch of copies is on its way at a time, and a row that is evicted before its batch leaves is never written. It was taken out again, to keep the core still while other simulator tests failed. A limit on each sender's rate was rejected, since a dropped copy is not sent again until the next link.
+Now one batch of copies is on its way at a time, and a row that is evicted before its batch leaves is never written. A limit on each sender's rate was rejected, since a dropped copy is not sent again until the next link.
 
 **Left.** Both ends lose their disks within a round trip of signing, or two seconds if both are busy. Strangers have no copies, since keys are free.
 A relay cannot write in the directory, so if it loses its disk with its whole group, an idle partner in another cell finds out at its next use. So does every partner if no fellow of a store kept its disk.

@@ -118,6 +118,7 @@ impl Core {
             match shelf {
                 Shelf::Ledger => self.ledger.saved(1),
                 Shelf::Replica => self.keeper_on_saved(1),
+                Shelf::Copies => self.overlay.on_copy_saved(),
                 _ => {}
             }
         }

@@ -279,7 +279,6 @@ impl Filter for Flooded {
 }
 
 #[test]
-#[should_panic(expected = "saves wait after")]
 fn a_flood_of_copies_does_not_pile_up_before_a_slow_disk() {
     let (mut world, counts) = (World::new(settings(0, 7)), Arc::<[AtomicU64; 2]>::default());
     let (relay, shared) = (world.relays()[0], Arc::clone(&counts));

@@ -128,6 +128,11 @@ impl Overlay {
         }
     }
 
+    /// An [`Action::SaveCopy`] has reached the disk.
+    pub fn on_copy_saved(&mut self) {
+        self.custody.safe.on_saved();
+    }
+
     /// The account of `peer` has just been closed.
     pub(super) fn custody_on_closed(&mut self, cx: &mut Context, peer: &NodeId) {
         self.custody.compared.swap_remove(peer);

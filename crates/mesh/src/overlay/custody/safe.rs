@@ -1,6 +1,6 @@
 //! The custodian's side: the latest sealed checkpoint of each owner with each of its peers.
 
-use base::{Map, NodeId, Set, codec};
+use base::{Map, NodeId, codec};
 use ledger::Sealed;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,10 @@ struct Row {
 pub struct Safe {
     owners: Map<NodeId, Map<Slot, Row>>,
     len: usize,
-    unsaved: Set<Slot>,
+    /// The slots that have changed, each with whether the disk was given a row for it.
+    unsaved: Map<Slot, bool>,
+    /// How many changes are on their way to the disk.
+    saving: usize,
 }
 
 impl Safe {
@@ -59,8 +62,9 @@ impl Safe {
         if self.version(&left) <= copy.version {
             self.remove(&left);
         }
+        let had_row = self.row(&slot).is_some();
+        self.unsaved.entry(slot).or_insert(had_row);
         self.insert(slot, Row { copy, family });
-        self.unsaved.insert(slot);
         if self.owners[&owner].len() > MAX_OF_AN_OWNER {
             // No flood of made-up copies pushes the owner's own out.
             let rows = self.owners[&owner].keys();
@@ -103,8 +107,17 @@ impl Safe {
         self.row(slot).map(|it| &it.copy)
     }
 
-    pub fn take_unsaved(&mut self) -> Set<Slot> {
-        std::mem::take(&mut self.unsaved)
+    /// None until the last ones are saved, so that a flood cannot outrun the disk.
+    pub fn take_unsaved(&mut self) -> Vec<Slot> {
+        if self.saving > 0 {
+            return Vec::new();
+        }
+        self.saving = self.unsaved.len();
+        std::mem::take(&mut self.unsaved).into_keys().collect()
+    }
+
+    pub fn on_saved(&mut self) {
+        self.saving -= 1;
     }
 
     /// Its key, and its value unless it is empty.
@@ -132,13 +145,18 @@ impl Safe {
     fn remove(&mut self, slot: &Slot) {
         if self.owners.get_mut(&slot.owner).and_then(|it| it.swap_remove(slot)).is_some() {
             self.len -= 1;
-            self.unsaved.insert(*slot);
+            if !*self.unsaved.entry(*slot).or_insert(true) {
+                self.unsaved.swap_remove(slot);
+            }
         }
     }
 
     fn remove_all(&mut self, slots: Vec<Slot>) {
         slots.iter().for_each(|slot| self.remove(slot));
-        self.owners.retain(|_, rows| !rows.is_empty());
+        self.owners.retain(|_, rows| {
+            rows.shrink_to(2 * rows.len());
+            !rows.is_empty()
+        });
     }
 }
 
@@ -157,7 +175,9 @@ mod tests {
     }
 
     fn restarted(safe: &mut Safe) -> Safe {
-        let saves = safe.take_unsaved().into_iter().map(|it| safe.encode(&it));
+        let slots = safe.take_unsaved();
+        slots.iter().for_each(|_| safe.on_saved());
+        let saves = slots.iter().map(|it| safe.encode(it));
         Safe::open(saves.filter_map(|(key, value)| Some((key, value?))).collect())
     }
 
@@ -198,6 +218,7 @@ mod tests {
             assert!(safe.len <= MAX_KEPT && safe.owners[&id(owner)].len() <= MAX_OF_AN_OWNER);
         }
         safe.keep(id(0), false, ours, Sealed { bytes: vec![0; MAX_SEALED + 1], ..copy(1, 6) });
+        assert_eq!(safe.unsaved.len(), safe.len);
         assert!(safe.compare(&id(0), vec![]).0.contains(&copy(1, 5)));
         assert_eq!(restarted(&mut safe).len, safe.rows().count());
     }
