@@ -283,6 +283,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A node stamps after the latest message that it has shown](a-reply-before-its-question.md)
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
 - [The node stamps, clients number their publishes, and no try is called void](the-node-stamps.md)
+- [A hold for a sender's predecessor was built, and taken back](the-reader-holds-a-sender.md)
 - [A cursor speaks for one try of a message](a-cursor-speaks-for-one-try.md)
 
 ## The gateway
@@ -378,6 +379,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [It can run the real transport on slow machines](slow-machines-in-the-simulator.md)
 - [The bench checks every answer without slowing the load](checking-a-run.md)
 - [The bench has slow machines and full pages](an-honest-bench.md)
+- [Tests that passed by their seeds](tests-that-had-lucky-seeds.md)
 - [The lab says what it saw, and what it could not see](a-lab-that-says-what-it-saw.md)
 - [How a local cluster gets its ports and its order](starting-a-cluster.md)
 - [The fuzzer changes the frames of live cores](fuzzing-the-core.md)

@@ -1,5 +1,7 @@
 # The reading node holds a sender until it has proof
 
+**This was built in 87e54de4, and taken back in 732ef979.** The last section says why. The rest describes the first commit.
+
 **Problem.** Order rested on three waits that ended when their time was up: 2 s at a root, 5 s in a stream over chapters, and one sweep. A message named its sender's last only if the origin foresaw trouble.
 Eight tests and scripts showed swaps, and two of them came from the waits themselves, which held whole queues.
 
@@ -36,3 +38,20 @@ Those are single runs on a tree with other changes, and the tree before was not 
 
 A reader that leaves every 3 s, where pages over tiny chapters take 1 to 2 s, can stay behind one held message: a cursor within a lap lists the predecessor again, and only a sweep proves anything.
 A stream of 0.4.0 over chapters that began at the very start of history waits 5 s in vain for the new names, once in 10 minutes. A restart no longer names a straggler for such readers.
+
+## Why it was taken back
+
+It did what it was for. On real processes under faults, three runs of 24,000 publishes before it had a few live swaps, and two runs with it had none. But it cost too much elsewhere:
+
+| | without it | with it |
+|---|---|---|
+| repeats for each message of other nodes' senders, in a stream that resumes every 2 s (two runs) | under 0.01 | about 1.3 |
+| repeats in `with_honest_keepers_a_resume_repeats_nothing`, in its first round of 100 | 0 | 50 |
+| slow machines have caught up after a burst that ends at 15 s (one seed) | by 18 s | at 23.8 s |
+| history packets a publish, with a machine cut off (one seed) | under 30 | 30.1 |
+| a reader of 0.4.0 | as today | loses stragglers' names over its origin's restart |
+
+Three tests of takers and non-signers failed with it too, perhaps only by their seeds. The hole of chatty seed 167 was a reader that was still paging at the deadline, after its cursor had stood behind a hold for 65 s.
+
+The repeats and the readers that stay behind seem to have one cause: the cursor stays behind the held message, so all that passes it is given again at a resume. A next try should start there, for instance with a cursor that names its held messages and moves on.
+It should also keep the envelope of a message that is carried home, and the note of stragglers at a stop for one more release.

@@ -69,6 +69,7 @@ pub struct Traffic {
     pub frames: u64,
     /// Encoded frames, without packet headers, resends or duplicates.
     pub bytes: u64,
+    pub checkpoint_frames: u64,
     pub checkpoint_bytes: u64,
     pub dials: u64,
     /// Handshakes that others began with it, answered or not.
@@ -440,6 +441,7 @@ impl Traffic {
         self.frames += 1;
         self.bytes += bytes as u64;
         if frame.purpose() == mesh::frame::Purpose::Checkpoint {
+            self.checkpoint_frames += 1;
             self.checkpoint_bytes += bytes as u64;
         }
     }

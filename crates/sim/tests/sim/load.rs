@@ -10,11 +10,14 @@ use crate::{SECOND, ids, lossy, outcomes, topic};
 fn publishes_of_one_moment_share_their_requests() {
     let mut world = World::running(lossy(1, 3, 1));
     let origin = world.relays()[0];
-    let before = world.traffic(origin).frames;
+    let before = world.traffic(origin);
     let mut sent: Vec<_> = (0..320).map(|_| world.send(origin, &topic(0), b"hello").1).collect();
     world.run_for(SECOND);
     assert_eq!(outcomes(&mut world, origin), [Ok(()); 320]);
-    assert!(world.traffic(origin).frames - before < 100);
+    let after = world.traffic(origin);
+    let checkpoints = after.checkpoint_frames - before.checkpoint_frames;
+    let others = after.frames - before.frames - checkpoints;
+    assert!(others < 92 && checkpoints <= 20, "{others} frames, and {checkpoints} of checkpoints");
     let mut stored = ids(&world.history(Node(0), &topic(0)).unwrap());
     sent.sort();
     stored.sort();

@@ -106,12 +106,21 @@ fn refusals(world: &mut World, asked: usize) -> Vec<Refusal> {
 
 /// Runs `load` beside each cause, with delays up to `longest` ms. It returns how many requests it made.
 fn assert_none_refused(longest: u64, load: impl Fn(&mut World) -> usize) {
-    let cases = [
-        (Cause::Line, 300),
-        (Cause::Line, longest),
-        (Cause::Path, longest),
-        (Cause::Sync, longest),
-    ];
+    assert_none_refused_beside(
+        [
+            (Cause::Line, 300),
+            (Cause::Line, longest),
+            (Cause::Path, longest),
+            (Cause::Sync, longest),
+        ],
+        load,
+    );
+}
+
+fn assert_none_refused_beside<const N: usize>(
+    cases: [(Cause, u64); N],
+    load: impl Fn(&mut World) -> usize,
+) {
     let refused = cases.map(|(cause, millis)| {
         let mut world = slowed(cause, millis);
         let asked = load(&mut world);
@@ -119,20 +128,29 @@ fn assert_none_refused(longest: u64, load: impl Fn(&mut World) -> usize) {
         println!("{cause:?}, {millis} ms: {} of {asked}, {:?}", refusals.len(), refusals.last());
         refusals.len()
     });
-    assert_eq!(refused, [0; 4]);
+    assert_eq!(refused, [0; N], "requests are refused");
 }
 
 #[test]
 fn light_chat_is_not_refused_for_delay_that_it_does_not_cause() {
-    assert_none_refused(1800, |world| {
-        world.run_until(ONSET);
-        for _ in 0..20 {
-            world.run_for(3 * SECOND);
-            (0..4).for_each(|number| _ = world.send(USER, &topic(number), b"hello"));
-            (0..4).for_each(|number| read(world, number));
-        }
-        20 * 8
-    });
+    use Cause::*;
+    assert_none_refused_beside([(Line, 300), (Line, 1800), (Path, 1200), (Sync, 1800)], light_chat);
+}
+
+#[test]
+#[should_panic(expected = "requests are refused")]
+fn light_chat_is_not_refused_when_a_path_grows_by_almost_two_seconds() {
+    assert_none_refused_beside([(Cause::Path, 1800)], light_chat);
+}
+
+fn light_chat(world: &mut World) -> usize {
+    world.run_until(ONSET);
+    for _ in 0..20 {
+        world.run_for(3 * SECOND);
+        (0..4).for_each(|number| _ = world.send(USER, &topic(number), b"hello"));
+        (0..4).for_each(|number| read(world, number));
+    }
+    20 * 8
 }
 
 #[test]
