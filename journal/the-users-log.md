@@ -54,6 +54,20 @@ A running node that has once been whole stays so, since a set of one is its log'
 It was a copy in memory, written as pages and then lines of SQL, so that any copy of the file was sound. That mattered while it held the only keys. Now a torn copy costs only read marks, and `ledgerpost backup` makes none.
 It has a rollback journal, since a write-ahead log leaves the file itself behind and needs room to be read. A commit takes five syncs, against one or two. A journal is still tried on a copy first, lest it meet a restored file.
 
+## What a test from outside found
+
+Each mix of old and lost files held, as did migrations from 0.3.0 and 0.4.0 that were killed 50 times. A start with 3,000 users took 0.3 s. These did not hold:
+
+| fault | mended by | weighed |
+|---|---|---|
+| `user revoke` on an old, unread copy ended an earlier user of that name, and said that it was done | It still ends those, but fails until the log is read | A record that ends a name up to a time. It would also end a user whose stand-in was revoked |
+| `close_sign_ups` there ended a series that was closed already | A setting whose version is part of the series, written only by a copy that is not whole | A refusal. But nothing is ambiguous about "all links" |
+| `user confirm` after the log had expired gave a spent link its use back | Such a confirmation closes the links | Leaving it to the operator, who has no list of links |
+| A user's quota of 1 GiB could go into the log, and so into memory for good | 4 MiB at once, and then 1 MB a day | Dropping ended devices. Their `End`s stay, two million to a quota |
+| `admin-token` replaced nothing under `api.token`, and `backup` left out a key in another folder | The one refuses, and the other copies it | |
+
+A backup without `users.key` is still taken for an upgrade once the network has forgotten the log. To ask for `user confirm` there would ask it of every node that upgrades.
+
 ## Wrong guesses, and what is left
 
 - The hash for 0.4.0's topic was first sent without waiting. A test that stopped the node just after a revocation found it missing there.

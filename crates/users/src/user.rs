@@ -1,5 +1,6 @@
 //! One user of a running node, with all that they hold.
 
+use std::num::NonZero;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -10,6 +11,11 @@ use super::limits::{Pool, Pools, RateLimit, Share};
 use super::usage::{Kind, Usage};
 use crate::Config;
 use crate::log::{ADMIN, Device, Id, Person};
+
+/// The log is in memory and keeps all for good, so a quota that is meant for messages is no limit for it.
+/// These bytes a second are about 1 MB a day.
+const GROWTH_RATE: NonZero<u32> = NonZero::new(12).unwrap();
+const GROWTH_BURST: NonZero<u32> = NonZero::new(4 << 20).unwrap();
 
 /// What ends with a user's token.
 pub trait Revocable: Send + Sync + 'static {
@@ -30,6 +36,8 @@ pub struct User {
     pub number: u32,
     pub connections: Arc<Share>,
     pub rate: Option<Arc<RateLimit>>,
+    /// For the bytes that they add to the users' log.
+    pub(super) growth: Arc<RateLimit>,
     pub usage: Arc<Usage>,
     pub subscriptions: Arc<Share>,
     pub in_flight: Arc<Share>,
@@ -73,6 +81,7 @@ impl User {
                 .rate
                 .zip(person.burst)
                 .map(|(rate, burst)| RateLimit::new(rate, burst).into()),
+            growth: RateLimit::new(GROWTH_RATE, GROWTH_BURST).into(),
             usage,
             subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
             in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
@@ -98,6 +107,7 @@ impl User {
             number: self.number,
             connections: self.connections.clone(),
             rate: self.rate.clone(),
+            growth: self.growth.clone(),
             usage: self.usage.clone(),
             subscriptions: self.subscriptions.clone(),
             in_flight: self.in_flight.clone(),

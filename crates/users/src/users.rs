@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use base::{Identity, NodeId, Stamp, codec};
 use client::{Code, Refusal, invalid};
@@ -304,9 +304,15 @@ impl Users {
         let log = &state.replica.log;
         let is_retry =
             !state.store.has_saved(&state.replica) && log.named(name).any(|it| it.name == name);
-        let ids = called(log, name).or_else(|refusal| is_retry.then(Vec::new).ok_or(refusal))?;
-        self.end(state, ids);
-        Ok(())
+        let ids = called(log, name).or_else(|refusal| is_retry.then(Vec::new).ok_or(refusal));
+        let ended = ids.map(|ids| self.end(state, ids));
+        // Its files may be old, and the name have passed to somebody else since.
+        if state.replica.doubt() == Some(Doubt::Unread) {
+            let problem = "this node has revoked any user of that name in its files, but has yet to read from the \
+                network whether there is a later one; repeat this once it has";
+            return Err(Refusal::new(Code::Unavailable, problem));
+        }
+        ended
     }
 
     /// Makes records hold once they are on disk.
@@ -504,6 +510,11 @@ fn charge(
     add: impl FnOnce() -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     user.usage.check(Kind::Publish)?;
+    if !user.growth.allow(clock::monotonic(Instant::now()), RECORD_BYTES + bytes) {
+        let problem =
+            "this user has made too many devices and subscriptions lately; try again later";
+        return Err(Refusal::new(Code::Throttled, problem));
+    }
     add().map(|()| user.usage.add(Kind::Publish, RECORD_BYTES + bytes))
 }
 

@@ -98,6 +98,8 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
 
 pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
+    // No user is admitted meanwhile.
+    _ = admin.service()?.users.await_trust().await;
     on_disk(admin.clone(), move |users| users.revoke(&name)).await?;
     admin.service()?.users.await_stored().await?;
     Ok(StatusCode::NO_CONTENT)

@@ -9,7 +9,7 @@ use super::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Sets the token that its file has now, in place of a random one. It always does so for api.token.
+    /// Sets the token that its file has now, in place of a random one. It always does so for an api.token that has changed.
     #[arg(long)]
     keep: bool,
     #[command(flatten)]

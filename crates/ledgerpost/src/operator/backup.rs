@@ -9,6 +9,8 @@ use super::invitation_file::ensure_absent;
 use super::print::say;
 use super::target::Target;
 
+const ELSEWHERE: &str = "elsewhere";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// It must not exist yet.
@@ -39,9 +41,27 @@ pub fn run(Args { folder, target }: Args) -> Result<()> {
             count += 1;
         }
     }
+    let token = config.api.token.is_none().then_some(&config.api.token_file);
+    let named = [Some(&config.key), Some(&config.charter), config.credential.as_ref(), token];
+    let mut apart = Vec::from_iter(named.into_iter().flatten().map(|it| config.resolve(it)));
+    let home = config.home.join(".").canonicalize()?;
+    apart.retain(|it| {
+        it.exists() && durable::folder_of(it).canonicalize().is_ok_and(|it| it != home)
+    });
+    for path in &apart {
+        // Under its whole path, since two may have one name.
+        let from = path.canonicalize()?;
+        let to = draft.path().join(ELSEWHERE).join(from.strip_prefix("/")?);
+        durable::create_folder(durable::folder_of(&to))?;
+        copy(&from, &to).with_context(|| format!("cannot copy {}", path.display()))?;
+        count += 1;
+    }
     File::open(draft.path())?.sync_all()?;
     fs::rename(draft.path(), &folder)?;
     durable::sync_name(&folder)?;
+    if !apart.is_empty() {
+        say!("The files that the config names in other folders are under {ELSEWHERE}/.")?;
+    }
     Ok(say!("Copied {count} files into {}. Keep it secret.", folder.display())?)
 }
 

@@ -127,6 +127,8 @@ pub enum Subject {
     SubscriptionsMigrated,
     /// The operator knows of the messages that no key opens, up to the time that is its version.
     Confirmation,
+    /// By the node's key. A new version closes its sign-up links, though the copy may lack their series.
+    LinksClosed,
 }
 
 impl Record {

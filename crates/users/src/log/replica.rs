@@ -143,6 +143,14 @@ impl Replica {
         (self.doubt, self.is_waived) = (self.doubt.and(Some(Doubt::Unread)), true);
     }
 
+    /// Whether it may lack a record that no read will bring.
+    pub fn may_stay_short(&self, now: Stamp, retention: Duration) -> bool {
+        match self.doubt {
+            Some(Doubt::Unread) => !is_recent(self.standing.whole_at, now, retention),
+            doubt => doubt.is_some(),
+        }
+    }
+
     fn has_unopened(&self) -> bool {
         self.unopened > self.log.setting(Subject::Confirmation, ADMIN).map_or(Stamp(0), |it| it.0)
     }
@@ -167,8 +175,7 @@ impl Replica {
 
     /// Two topics have been read to their ends. Returns false if it takes another read to tell.
     pub fn end_read(&mut self, read: Read, now: Stamp, retention: Duration) -> bool {
-        // The rest is slack for clocks, and for the time between the copies of one message.
-        let is_recent = |at: Stamp| now - at < retention - retention / 8;
+        let is_recent = |at| is_recent(at, now, retention);
         // From then on all changes are this node's own.
         if !self.is_whole() {
             if self.has_unopened() {
@@ -236,4 +243,9 @@ impl Replica {
             (self.renewed, self.renewing) = (self.renewed.max(began), None);
         }
     }
+}
+
+/// The rest of a retention is slack for clocks, and for the time between the copies of one message.
+fn is_recent(at: Stamp, now: Stamp, retention: Duration) -> bool {
+    now - at < retention - retention / 8
 }

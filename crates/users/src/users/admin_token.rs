@@ -81,6 +81,10 @@ pub fn set_admin_token(
     };
     check_owner(&replica.log, new)?;
     ensure!(!is_replaced(&replica.log, node, new), REPLACED);
+    ensure!(
+        keep || latest(&replica.log, node).is_some_and(|it| it != new) || config.token.is_none(),
+        "nothing was replaced, since api.token sets the admin token; put a new one there, and add --keep"
+    );
     let old = old.filter(|it| check_owner(&replica.log, *it).is_ok());
     let records = replacement(&replica.log, node, old, new);
     store.save(&mut replica, &Vec::from_iter(records.iter().map(Record::encode)))

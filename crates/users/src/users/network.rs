@@ -176,6 +176,13 @@ impl Users {
     pub fn confirm(&self, now: Stamp) {
         let state = &mut *self.state.lock();
         if state.replica.doubt().is_some() {
+            // No list shows how often a link was used, so that word cannot cover links. A node that has
+            // nothing but its first admin token has none, and is to publish nothing.
+            let is_idle =
+                state.replica.log.len() <= 1 && state.replica.doubt() != Some(Doubt::Unopened);
+            if !is_idle && state.replica.may_stay_short(now, state.retention) {
+                state.close_links();
+            }
             state.replica.confirm(now);
             state.merges += 1;
             self.keep(state, Duration::ZERO);

@@ -3,11 +3,13 @@
 //! A sign-up makes a claim, waits until the network has that, reads the log whole, and succeeds only if the
 //! claims do not exceed the link's uses. Of any two that succeed, one has thus counted the other, on whatever disk.
 
+use std::time::Duration;
+
 use base::Stamp;
 use client::{Code, Refusal};
 
 use super::{Profile, State, Users};
-use crate::log::{Device, Id, Link, Record, hash};
+use crate::log::{Device, Id, Link, Record, Subject, hash};
 use crate::{Token, User, legacy};
 
 /// The name of the token that a sign-up gives.
@@ -64,8 +66,8 @@ impl Users {
     /// [Ends](Self::end) all links, even those that this copy of the log lacks.
     pub fn close_links(&self) {
         let state = &mut *self.state.lock();
-        let series = [state.series(), legacy::inherited_links(state.node)];
-        self.end(state, series);
+        state.close_links();
+        self.keep(state, Duration::MAX);
     }
 
     /// `None` if another try has made the user. The network must then store it. May wait for the disk.
@@ -129,11 +131,25 @@ impl State {
         if has_use { Ok(true) } else { Err(no_sign_up()) }
     }
 
+    pub(super) fn close_links(&mut self) {
+        for series in [self.series(), legacy::inherited_links(self.node)] {
+            self.end(series);
+        }
+        // That series may have been closed long ago, and the network have links of later ones.
+        if !self.replica.is_whole() {
+            let (id, now) = (hash(self.node.to_string()), clock::wall_clock());
+            let record = self.replica.log.change(Subject::LinksClosed, id, Vec::new(), now);
+            self.replica.add(&record);
+        }
+    }
+
     /// That of the links which work. It ends with the admin token or the node's key, or when it is closed.
     fn series(&self) -> Id {
         let State { node, admin_hash, .. } = self;
-        let all =
-            (0_u64..).map(|number| hash(format!("sign-up links {node} {admin_hash} {number}")));
+        let closed = self.replica.log.setting(Subject::LinksClosed, hash(node.to_string()));
+        let since = closed.map_or_else(String::new, |(version, _)| format!(" {}", version.0));
+        let all = (0_u64..)
+            .map(|number| hash(format!("sign-up links {node} {admin_hash} {number}{since}")));
         all.into_iter().find(|it| !self.replica.log.is_ended(*it)).expect("numbers do not end")
     }
 }

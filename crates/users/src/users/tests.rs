@@ -264,3 +264,22 @@ fn an_admin_token_that_an_earlier_releases_marks_call_replaced_gets_a_successor(
         assert!(users.find(token).is_err() && users.find(successor.trim()).is_ok());
     }
 }
+
+#[test]
+fn one_user_cannot_fill_the_log_and_her_limit_holds_up_nobody_else() {
+    let home = tempfile::tempdir().unwrap();
+    let users = open(home.path());
+    users.confirm(clock::wall_clock());
+    let [eve, ada] = ["eve", "ada"].map(|name| {
+        let (_, token) = users.create(Profile { name: name.into(), ..Profile::default() }).unwrap();
+        users.find(&token.0).unwrap()
+    });
+    let rooms = vec![base::codec::decode_prefix(&[1; size_of::<rooms::RoomId>()]).unwrap().0; 1000];
+    let device = crate::log::Device { rooms: Some(rooms), ..crate::log::Device::unlimited("d") };
+    let refusal = (0..400).find_map(|_| {
+        let added = users.add_device(&eve, device.clone());
+        added.map(|_| users.revoke_device(&eve, "d").unwrap()).err()
+    });
+    assert_eq!(refusal.expect("the log grows without end").code, Code::Throttled);
+    users.add_device(&ada, device).unwrap();
+}
