@@ -25,7 +25,7 @@ Ends that were still behind after 10 s, with seed 1. The first three changes wer
 | 2,000, 400, 1,500 | 90 | 45 |
 
 **What is left.** In the last two rows a machine's nodes got a turn only every 4 to 8 s. The traces show the countersignature being read in the first turn after the heal, and its sync being reported in the second.
-A new link takes a third turn. So the promise needs a turn about every 2 s, which the guarantees now say. Four more seeds with milder loads, traced from 6 s on, had at most three ends behind then.
+A new link takes a third turn. So the promise needs a turn about every 2 s, which is a known issue, with the last row as its test. Four more seeds with milder loads, traced from 6 s on, had at most three ends behind then.
 
 | option | verdict |
 |---|---|

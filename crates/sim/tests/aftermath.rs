@@ -105,10 +105,10 @@ impl Scene {
     }
 
     /// A minute after the `trouble` has ended, requests must be served. After four, no message may be missing.
-    fn assert_serves_after(mut self, trouble: impl FnOnce(&mut Self)) -> Aftermath {
+    fn assert_serves_after(&mut self, trouble: impl FnOnce(&mut Self)) -> Aftermath {
         let before = self.offer(15, 1);
         assert_eq!(self.refused, 0);
-        trouble(&mut self);
+        trouble(self);
         self.offer(60, 1);
         self.refused = 0;
         self.offer(30, 1);
@@ -130,7 +130,7 @@ impl Scene {
     }
 }
 
-/// What is left four minutes after the trouble.
+/// What is left of the trouble.
 #[derive(Debug)]
 struct Aftermath {
     interrupted: usize,
@@ -151,15 +151,19 @@ fn an_overload_ends_after_a_step_of_load() {
 }
 
 #[test]
-fn requests_and_streams_are_served_after_a_pause_of_a_quarter_of_the_stores() {
-    Scene::new(2).assert_serves_after(Scene::pause_a_quarter_of_the_stores);
+fn all_is_as_before_six_minutes_after_a_pause_of_a_quarter_of_the_stores() {
+    let mut scene = Scene::new(2);
+    let [before, _] = scene.assert_serves_after(Scene::pause_a_quarter_of_the_stores).busy_percent;
+    scene.offer(90, 1);
+    let busy_percent = [before, scene.offer(15, 1)];
+    Aftermath { interrupted: scene.interrupted.len(), busy_percent }.assert_is_as_before();
 }
 
 #[test]
 #[should_panic(expected = "it is still mending")]
 fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
     for seed in 2..12 {
-        let scene = Scene::new(seed);
+        let mut scene = Scene::new(seed);
         scene.assert_serves_after(Scene::pause_a_quarter_of_the_stores).assert_is_as_before();
     }
 }

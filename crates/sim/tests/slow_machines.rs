@@ -80,7 +80,16 @@ fn a_machine_with_twice_the_work_that_it_can_do_gets_no_publishes_of_others_refu
 /// that the cut finds many signatures on their way, as it does among thousands of nodes.
 #[test]
 fn checkpoints_agree_within_ten_seconds_of_a_heal_on_overworked_machines() {
-    let costs = [700, 400, 400, 400, 400, 400, 400, 800];
+    assert_agreement_after_a_heal([700, 400, 400, 400, 400, 400, 400, 800]);
+}
+
+#[test]
+#[should_panic(expected = "two sides of a link disagree")]
+fn checkpoints_agree_within_ten_seconds_though_nodes_wait_seconds_for_the_cpu() {
+    assert_agreement_after_a_heal([2000, 400, 400, 400, 400, 400, 400, 1500]);
+}
+
+fn assert_agreement_after_a_heal(costs: [u64; 8]) {
     let report = run_with(costs, |workload, ledger| {
         (workload.seed, workload.network.cells, workload.duration_s) = (1, Some(16), 34.0);
         workload.traffic.subscriber_nodes.max = 160;

@@ -219,6 +219,7 @@ mod tests {
             (5, copied(16), true),
             // A publish that comes so much later is a retry.
             (5, after(16), false),
+            (16, after(16), false),
             (16, copied(16), false),
             (13, copied(6), false),
             (13, after(6), false),

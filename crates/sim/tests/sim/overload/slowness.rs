@@ -135,6 +135,10 @@ fn assert_none_refused_beside<const N: usize>(
 fn light_chat_is_not_refused_for_delay_that_it_does_not_cause() {
     use Cause::*;
     assert_none_refused_beside([(Line, 300), (Line, 1800), (Path, 1200), (Sync, 1800)], light_chat);
+    // The next test asks for none.
+    let mut world = slowed(Path, 1800);
+    let asked = light_chat(&mut world);
+    assert!(refusals(&mut world, asked).len() <= 6);
 }
 
 #[test]
