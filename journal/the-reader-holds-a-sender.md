@@ -55,3 +55,15 @@ Three tests of takers and non-signers failed with it too, perhaps only by their 
 
 The repeats and the readers that stay behind seem to have one cause: the cursor stays behind the held message, so all that passes it is given again at a resume. A next try should start there, for instance with a cursor that names its held messages and moves on.
 It should also keep the envelope of a message that is carried home, and the note of stragglers at a stop for one more release.
+
+A model that had not written it ran 11 real nodes with 24 senders, 27 readers, 2% loss and overlapping faults, some with wrong clocks and small chapters. The times are single runs, of a debug build against a release, on a busy machine.
+
+| | with the hold, 5 runs | 0.4.0, 3 runs |
+|---|---|---|
+| swaps against history's order, in a run | 0 | 1,450 to 2,226, some of senders to whom no order is promised |
+| lost; repeated within a stream | 0; 4, untraced | 0; 0 |
+| delivery p99, in calm | 338 ms | 241 ms |
+| the same, with two seeds of faults | 19.1 and 18.6 s | 11.1 and 16.2 s |
+| the worst delay of a reader that reconnects | 56 and 41 s | 22 and 29 s |
+
+So the hold does end the swaps, and is worth mending. By reading, `on_again` miscounts after a reordering, the limits on memory release all senders unproven, and a sender with a slow clock can pause the others for a second.
