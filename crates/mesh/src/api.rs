@@ -344,7 +344,7 @@ pub struct Counters {
     pub copies_stored: u64,
     pub deliveries_sent: u64,
     #[serde(flatten)]
-    pub refusals: crate::Refusals,
+    pub refusals: crate::refusals::Refusals,
     /// Requests that the ledger found past a hard limit. Each is owed a refusal that says so.
     pub requests_over_quota: u64,
     /// Pointers to new chapters that this keeper has written.

@@ -6,7 +6,6 @@ use base::{Map, Refusal};
 use heck::ToSnakeCase;
 use serde::{Serialize, Serializer};
 
-use crate::api::Reply;
 use crate::wire::frame::Frame;
 
 #[derive(Clone, Debug, Default)]
@@ -30,20 +29,12 @@ impl Causes {
         self.0.get(&cause).copied().unwrap_or(0)
     }
 
-    fn add(&mut self, cause: Refusal) {
+    pub(crate) fn add(&mut self, cause: Refusal) {
         *self.0.entry(cause).or_default() += 1;
     }
 }
 
 impl Refusals {
-    pub(crate) fn on_reply(&mut self, reply: &Reply) {
-        match *reply {
-            Reply::Published(Err(cause)) => self.publishes.add(cause),
-            Reply::Page(Err(cause)) => self.pages.add(cause),
-            _ => {}
-        }
-    }
-
     pub(crate) fn on_sent(&mut self, frame: &Frame) {
         match frame {
             Frame::Refused { reason, .. } | Frame::Ended { reason, .. } => self.sent.add(*reason),

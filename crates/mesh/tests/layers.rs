@@ -6,8 +6,9 @@ mod check;
 /// Each module may name only those of earlier rows.
 const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
+    &["refusals"],
     &["api"],
-    &["machine", "calls", "refusals", "turns"],
+    &["machine", "calls", "turns"],
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],

@@ -49,7 +49,11 @@ impl Core {
             _ => return,
         };
         self.ledger.on_own_outcome(self.now.instant, service, refusal);
-        self.counters.refusals.on_reply(reply);
+        match *reply {
+            Reply::Published(Err(cause)) => self.counters.refusals.publishes.add(cause),
+            Reply::Page(Err(cause)) => self.counters.refusals.pages.add(cause),
+            _ => {}
+        }
     }
 
     pub(super) fn operators(&self) -> ledger::Operators {

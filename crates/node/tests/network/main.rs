@@ -55,9 +55,15 @@ fn endpoint(node: &Node, token: &str) -> Endpoint {
     Endpoint::new(&format!("http://{}", node.api_address.unwrap()), token).unwrap()
 }
 
+/// A node that has just started admits nobody until it has read its users. Each try waits 2 s for that.
 async fn client(node: &Node, token: &str) -> Client {
-    let client = Client::connect(endpoint(node, token)).await.unwrap();
-    client.retry_for(Duration::from_secs(60))
+    for _ in 0..30 {
+        match Client::connect(endpoint(node, token)).await {
+            Err(client::Error::Refused(it)) if it.code == client::Code::Unavailable => {}
+            connected => return connected.unwrap().retry_for(Duration::from_secs(60)),
+        }
+    }
+    panic!("tokens are never admitted");
 }
 
 #[tokio::test]
