@@ -15,3 +15,6 @@
 A keeper counts as down if its outage touches the request's life at all. Groups are those of the first directory.
 
 **Left.** A machine that lacks a delivery cannot tell a refused publish of another machine from a lost one, so a run with refusals always takes the extra minute. Both sides of the check on refusals are the node's own counters, which finds a bug and no liar.
+
+**What a second model found.** With a node paused across a heal, `fleet merge` prints that it was not observed and exits with 0, so a disagreement can hide there. `slow_machines.py` does fail on it.
+By reading, a first answer counts as agreement however late it came, which can be 12 s. Neither is mended.
