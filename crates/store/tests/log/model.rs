@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Record, Span, Stamp};
 use store::{
-    Answer, Append, Bucket, Came, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored,
+    Answer, Append, Bucket, Came, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored, is_echo,
 };
 
 use crate::entry;
@@ -58,6 +58,7 @@ impl Model {
         let renewal = Expiry { now, retention: self.retention }.renewal();
         let pause = |last| match (Came::of(last), Came::of(arrived)) {
             (Came::Copied, Came::Published) => Duration::ZERO,
+            (_, Came::Published) if is_echo(last) && !is_echo(arrived) => Duration::ZERO,
             _ => REARRIVAL,
         };
         match self.messages.get_mut(&entry(append)) {
