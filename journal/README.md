@@ -380,6 +380,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The bench checks every answer without slowing the load](checking-a-run.md)
 - [The bench has slow machines and full pages](an-honest-bench.md)
 - [Tests that passed by their seeds](tests-that-had-lucky-seeds.md)
+- [What the mends since 0.4.0 cost the main job](what-the-mends-cost-the-main-job.md)
 - [The lab says what it saw, and what it could not see](a-lab-that-says-what-it-saw.md)
 - [How a local cluster gets its ports and its order](starting-a-cluster.md)
 - [The fuzzer changes the frames of live cores](fuzzing-the-core.md)
