@@ -5,10 +5,11 @@
 
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use base::codec;
+use base::{Instant, codec};
+use clock::Clock;
 
 use crate::database::{Database, name_aside};
 
@@ -39,6 +40,7 @@ pub struct RecordCopy {
     /// The source has changes that the copy lacks: in its open transaction, and committed.
     has_pending: bool,
     is_stale: bool,
+    clock: Clock,
     due: Instant,
     writer: Option<JoinHandle<Result<usize>>>,
     /// Why the last read or write has failed.
@@ -51,6 +53,7 @@ impl RecordCopy {
     pub fn new(
         path: &Path,
         source: &Path,
+        clock: Clock,
         is_copied: fn(&[u8]) -> bool,
         is_sound: IsSound,
     ) -> Self {
@@ -59,7 +62,8 @@ impl RecordCopy {
             has_been_read: false,
             has_pending: false,
             is_stale: false,
-            due: Instant::now(),
+            clock,
+            due: Instant::default(),
             writer: None,
             failure: None,
         }
@@ -79,9 +83,10 @@ impl RecordCopy {
             let written = writer.join().expect("it does not panic");
             let bytes = self.note(written);
             self.is_stale |= bytes.is_none();
-            self.due += Duration::from_secs_f64(bytes.unwrap_or(0) as f64 / BYTES_A_SECOND);
+            self.due =
+                self.due + Duration::from_secs_f64(bytes.unwrap_or(0) as f64 / BYTES_A_SECOND);
         }
-        if self.writer.is_some() || Instant::now() < self.due {
+        if self.writer.is_some() || self.clock.instant() < self.due {
             return Rows::new();
         }
         if !self.has_been_read {
@@ -104,7 +109,7 @@ impl RecordCopy {
         if let (None, Some(failure)) = (&self.failure, &failure) {
             tracing::warn!("rooms' records have no current copy: {failure}");
         }
-        (self.failure, self.due) = (failure, Instant::now() + REST);
+        (self.failure, self.due) = (failure, self.clock.instant() + REST);
         result.ok()
     }
 }

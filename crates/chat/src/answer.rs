@@ -8,7 +8,10 @@ use rooms::{AccountId, Kind, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 use sessions::json::calendar_time;
 
-use super::lines::{Aside, LineId, Unfinished};
+use crate::lines::{Aside, LineId, Unfinished};
+
+/// Counting stops here, which bounds what one room can cost.
+pub const MAX_UNREAD: u32 = 999;
 
 #[derive(Serialize, Deserialize)]
 pub struct Me {
@@ -138,7 +141,7 @@ pub struct Updates {
     pub messages: Vec<Message>,
     pub edited: Vec<Message>,
     pub reactions: Vec<Reacted>,
-    /// In place of those two, after a [login](super::Login).
+    /// In place of those two, after a [login](crate::Login).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub asides: Vec<Aside>,
     pub deleted: Vec<Deleted>,
@@ -150,7 +153,7 @@ pub struct Updates {
     pub me: bool,
     /// The node has lost what it showed at the cursor, so messages may repeat, with other positions.
     pub rebuilt: bool,
-    /// The rooms with unread history that was left out, as from before a [login](super::Login).
+    /// The rooms with unread history that was left out, as from before a [login](crate::Login).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left_out: BTreeSet<RoomId>,
     /// The last deletion has more lines, and the cursor stands before it.
@@ -184,7 +187,7 @@ pub struct RoomUnread {
 pub struct Deleted {
     pub room: RoomId,
     pub id: RecordId,
-    /// Only after a [login](super::Login).
+    /// Only after a [login](crate::Login).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub later_lines: Vec<LineId>,
 }

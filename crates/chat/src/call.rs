@@ -1,18 +1,21 @@
 //! All that a user can ask of accounts and rooms. HTTP and the WebSocket read a call from JSON, and the
 //! command line and IRC from words, so each has every call.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Stamp;
 use client::{Code, Refusal};
 use rooms::record::Role;
-use rooms::{Kind, Level};
+use rooms::{Kind, Level, RoomId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use users::Device;
 
-use super::Login;
-use super::lines::Unfinished;
+use crate::attempt::Attempt;
+use crate::lines::Unfinished;
+use crate::names::linked_message;
 
 // The flags are choices that belong to one call, and no switches: each is off because it takes more
 // away, or gives less, than was asked for. See journal/rooms-in-the-node.md.
@@ -223,7 +226,7 @@ pub enum Call {
     /// Likewise: refuses a try at another call, if a later one has overtaken it.
     #[command(skip)]
     #[serde(skip_deserializing)]
-    NoteAttempt(super::Attempt),
+    NoteAttempt(Attempt),
     /// Likewise: reads all that has been acknowledged in a room.
     #[command(skip)]
     #[serde(skip_deserializing)]
@@ -236,6 +239,12 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip)]
     Subscribe(push::Target),
+}
+
+/// When a client logged in, and which rooms it had then.
+pub struct Login {
+    pub at: Stamp,
+    pub rooms: BTreeSet<RoomId>,
 }
 
 /// As a browser's `PushSubscription` has it.
@@ -318,7 +327,7 @@ pub struct Attachment {
 impl PageQuery {
     /// The message that the page is to be around.
     pub(super) fn middle(&self) -> Option<&str> {
-        self.around.as_deref().or(super::names::linked_message(&self.room))
+        self.around.as_deref().or(linked_message(&self.room))
     }
 }
 

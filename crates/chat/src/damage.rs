@@ -2,18 +2,18 @@
 //! service. A timeline with a damaged page is moved aside and begun anew.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use base::Now;
 use chat_store::Database;
 use chat_store::record_copy;
-use chat_store::timeline::{self, Timeline};
-use rooms::{Network, RoomId, Saved};
+use chat_store::timeline::{self, Damaged, Timeline};
+use parking_lot::Mutex;
+use rooms::RoomId;
 
-use super::Chat;
-use super::registry::{self, Registry};
-use super::uplink::Driver;
+use crate::accounts::registry::{self, Registry};
+use crate::host::Driver;
 
 const STALL: Duration = Duration::from_secs(5);
 /// A disk that damages the timeline more often would have all rooms read again and again.
@@ -83,60 +83,44 @@ impl Faults {
     }
 }
 
+/// After a failure of the engine: sets a damaged room aside, or begins the timeline at `path` anew. If neither
+/// lets the next engine go on, it notes the error and returns it.
+pub fn contain(faults: &Mutex<Faults>, path: &Path, error: anyhow::Error) -> Result<()> {
+    if let Some(Damaged(room)) = error.downcast_ref()
+        && faults.lock().rooms.insert(*room)
+    {
+        return Ok(());
+    }
+    let error = match renew(faults, path, &error) {
+        Ok(true) => return Ok(()),
+        Ok(false) => error,
+        Err(cause) => error.context(format!("{cause:#}")),
+    };
+    faults.lock().failure = Some(format!("{error:#}"));
+    Err(error)
+}
+
 /// Begins the timeline anew, if `error` comes from damage to its pages. Returns whether it did.
 ///
 /// The new one has only read marks and rooms' records, which the network may lack.
-pub fn renew(chat: &Chat, error: &anyhow::Error) -> Result<bool> {
+fn renew(faults: &Mutex<Faults>, path: &Path, error: &anyhow::Error) -> Result<bool> {
     if !error.chain().any(|it| it.to_string().ends_with(timeline::FILE))
-        || chat.faults.lock().has_just_renewed()
+        || faults.lock().has_just_renewed()
     {
         return Ok(false);
     }
-    let Some(aside) = Database::renew(&chat.timeline, error, Driver::outlasts_messages)? else {
+    let Some(aside) = Database::renew(path, error, Driver::outlasts_messages)? else {
         return Ok(false);
     };
-    let (path, aside, cause) = (chat.timeline.display(), aside.display(), error.root_cause());
+    let (path, aside, cause) = (path.display(), aside.display(), error.root_cause());
     tracing::error!(
         "{path} was damaged, so all rooms are read again: {cause}; once they are back, delete {aside}*"
     );
-    let mut faults = chat.faults.lock();
+    let mut faults = faults.lock();
     faults.renewed = Some(Instant::now());
     faults.rooms.clear();
     faults.rows.retain(|it| it.0 != timeline::FILE);
     Ok(true)
-}
-
-/// Afterwards the driver and the timeline have set the same rooms aside.
-pub fn open_driver(
-    network: Network,
-    now: Now,
-    registry: &Registry,
-    timeline: &mut Timeline,
-) -> Result<Driver> {
-    let mut seed = [0; 32];
-    aws_lc_rs::rand::fill(&mut seed).expect("the system supplies randomness");
-    if timeline.database.is_in_doubt()? {
-        tracing::warn!(
-            "{} may not fit the log beside it, so all rooms are read again",
-            timeline::FILE
-        );
-        for (key, _) in
-            timeline.database.saved()?.into_iter().filter(|it| !Driver::outlasts_messages(&it.0))
-        {
-            timeline.database.save(Saved { key, value: None, is_of_account: false })?;
-        }
-        timeline.database.end_doubt()?;
-    }
-    let accounts = registry.0.saved()?;
-    let account_keys: BTreeSet<_> = accounts.iter().map(|(key, _)| key.clone()).collect();
-    let saved = accounts.into_iter().chain(timeline.database.saved()?);
-    let (driver, bad_keys) = Driver::open(network, now, seed, saved, timeline.damaged.clone());
-    for key in bad_keys {
-        let database = if account_keys.contains(&key) { &registry.0 } else { &timeline.database };
-        database.note_damage(format!("the table saved, with the key {:.200}", hex::encode(key)));
-    }
-    driver.damaged().iter().for_each(|room| timeline.set_aside(*room));
-    Ok(driver)
 }
 
 #[cfg(test)]

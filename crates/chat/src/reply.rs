@@ -7,14 +7,14 @@ use serde_json::Value;
 use tokio::sync::oneshot;
 use users::{Lease, User};
 
-use super::Call;
+use crate::call::Call;
 
 /// Roughly the memory of a JSON value in an object, beside its text.
 const A_VALUE: usize = 96;
 /// An answer of this size is given whatever its user holds.
 const SMALL: usize = 16 << 10;
 
-type Answer = (Result<Value, Refusal>, Option<Lease>);
+pub type Answer = (Result<Value, Refusal>, Option<Lease>);
 
 pub struct Reply {
     sender: oneshot::Sender<Answer>,

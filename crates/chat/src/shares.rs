@@ -1,8 +1,9 @@
 //! One thread serves all rooms, so an account's long reads may take only a share of its time.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use base::Instant;
 use client::{Code, Refusal};
 use rooms::AccountId;
 
@@ -26,7 +27,8 @@ impl Shares {
     pub fn charge(&mut self, account: AccountId, start: Instant, taken: Duration) {
         if taken > FREE {
             self.0.retain(|_, paid_at| *paid_at > start);
-            *self.0.entry(account).or_insert(start) += (taken - FREE) * SHARES;
+            let paid_at = self.0.entry(account).or_insert(start);
+            *paid_at = *paid_at + (taken - FREE) * SHARES;
         }
     }
 }
@@ -38,7 +40,7 @@ mod tests {
     #[test]
     fn an_account_that_reads_without_end_gets_its_share_and_holds_up_no_other() {
         let [greedy, other] = [1, 2].map(|it| AccountId(base::NodeId([it; 32])));
-        let (mut shares, start, step) = (Shares::default(), Instant::now(), 20 * FREE);
+        let (mut shares, start, step) = (Shares::default(), Instant(0), 20 * FREE);
         let mut served = 0;
         for now in (0..1000).map(|it| start + it * step) {
             if shares.check(greedy, now).is_ok() {

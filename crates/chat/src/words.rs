@@ -3,17 +3,18 @@
 use std::fmt;
 
 use client::notifications::{Subscription, Subscriptions};
-use rooms::Kind;
 use rooms::text::excerpt;
+use rooms::{Kind, RecordId};
 use serde::Serialize;
 use serde_json::{Value, from_value, json};
 
-use super::answer::{
-    Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates,
+use crate::answer::{
+    Device, Found, Invitation, MAX_UNREAD, Me, Members, Message, Page, Quote, Reacted, Unread,
+    Updates,
 };
-use super::lines::{STORED_NOTICE, Said};
-use super::unread::MAX_UNREAD;
-use super::{Call, handle};
+use crate::call::Call;
+use crate::lines::{Aside, Origin, STORED_NOTICE, Said};
+use crate::names::handle;
 
 /// The `answer` to `call`.
 pub fn lines(call: &Call, answer: Value) -> Vec<String> {
@@ -187,6 +188,19 @@ impl Message {
 
     fn line_with_room(&self) -> String {
         format!("{:?}  {self}", self.room)
+    }
+}
+
+impl Aside {
+    pub(super) fn edit(edit: RecordId, message: Message) -> Self {
+        let (said, Message { room, id, account, name, .. }) = (message.said(), message);
+        Self { room, of: Origin::Edit { edit, message: id }, account, name, said }
+    }
+
+    pub(super) fn reaction(id: RecordId, reacted: Reacted) -> Option<Self> {
+        let Reacted { room, message, account, name, emoji, on, .. } = reacted;
+        let said = Said { text: format!("/me reacted {emoji} to {message}"), ..Said::default() };
+        on.then_some(Self { room, of: Origin::Reaction(id), account, name, said })
     }
 }
 

@@ -1,9 +1,39 @@
 //! The machine's two clocks, in the terms of `base`, which reads none itself.
 
-use std::sync::LazyLock;
-use std::time::{Instant, SystemTime};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant, SystemTime};
 
 use base::{Now, Stamp};
+
+/// Tells the time to a part of the node that the simulator runs too.
+#[derive(Clone)]
+pub struct Clock(Arc<dyn Fn() -> Now + Send + Sync>);
+
+impl Clock {
+    pub fn new(read: impl Fn() -> Now + Send + Sync + 'static) -> Self {
+        Self(Arc::new(read))
+    }
+
+    pub fn machine() -> Self {
+        Self::new(now)
+    }
+
+    pub fn now(&self) -> Now {
+        self.0()
+    }
+
+    pub fn wall(&self) -> Stamp {
+        self.now().wall
+    }
+
+    pub fn instant(&self) -> base::Instant {
+        self.now().instant
+    }
+
+    pub fn since(&self, earlier: base::Instant) -> Duration {
+        self.instant() - earlier
+    }
+}
 
 pub fn wall_clock() -> Stamp {
     Stamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()

@@ -3,10 +3,10 @@
 //! SQLite overwrites the rows that it deletes, and gives their pages back. That leaves three places: the rows of
 //! messages that their authors have deleted, the words of deleted rows in the index, and old pages in the log.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use base::{MessageId, NodeId, codec};
+use base::{Instant, MessageId, NodeId, codec};
 use rooms::record::{Content, Post, Signed};
 use rooms::{AccountId, RecordId, RoomId};
 
@@ -38,7 +38,7 @@ pub(super) struct Progress {
 
 impl Progress {
     pub fn new() -> Self {
-        let (next_merge, next_truncation) = (Instant::now(), Instant::now());
+        let (next_merge, next_truncation) = Default::default();
         Self { has_erasures: true, parts: None, next_merge, is_logged: true, next_truncation }
     }
 }
@@ -118,7 +118,7 @@ impl Timeline {
     pub fn check_index(&mut self) -> Result<()> {
         let sql = "SELECT 1 FROM words_data WHERE id >= ?";
         if self.erasing.parts.is_none()
-            && self.erasing.next_merge <= Instant::now()
+            && self.erasing.next_merge <= self.clock.instant()
             && self.database.one(sql, [TOMBSTONES], |_| Ok(()))?.is_some()
         {
             self.erasing.parts = Some(0);
@@ -134,16 +134,16 @@ impl Timeline {
         self.database.write("INSERT INTO words (words, rank) VALUES ('merge', ?)", [pages])?;
         let has_worked = self.database.total_changes() > before + 1;
         self.erasing.parts = has_worked.then_some(parts + 1);
-        self.erasing.next_merge = Instant::now() + REST * parts;
+        self.erasing.next_merge = self.clock.instant() + REST * parts;
         self.erasing.is_logged = true;
         Ok(has_worked)
     }
 
     /// Between transactions. A reader puts it off.
     pub(super) fn truncate_log(&mut self) -> Result<()> {
-        if self.erasing.is_logged && self.erasing.next_truncation <= Instant::now() {
+        if self.erasing.is_logged && self.erasing.next_truncation <= self.clock.instant() {
             self.erasing.is_logged = !self.database.truncate_log()?;
-            self.erasing.next_truncation = Instant::now() + PAUSE;
+            self.erasing.next_truncation = self.clock.instant() + PAUSE;
         }
         Ok(())
     }

@@ -51,12 +51,13 @@ impl Timeline {
     ) -> impl FnOnce() -> Result<Option<Places>> + Send + use<F> {
         let rooms = lookup.rooms.iter().map(|id| (*id, self.room(*id))).collect();
         let (path, steps) = (self.database.path.clone(), Arc::new(AtomicI64::new(i64::MAX)));
-        let left = steps.clone();
+        let (left, clock) = (steps.clone(), self.clock.clone());
         let is_over = move || left.fetch_sub(STEPS_A_LOOK.into(), Relaxed) < 0 || must_end();
         move || {
             let find = || {
                 let database = Database::open_snapshot(&path, STEPS_A_LOOK, is_over)?;
-                Reader { timeline: Self { rooms, ..Self::over(database) }, steps }.find(&lookup)
+                Reader { timeline: Self { rooms, ..Self::over(database, clock) }, steps }
+                    .find(&lookup)
             };
             find().map(Some).or_else(|it| if is_interruption(&it) { Ok(None) } else { Err(it) })
         }

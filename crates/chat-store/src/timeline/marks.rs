@@ -43,7 +43,7 @@ impl Timeline {
         // No message stands before its time, so those that are not named were all sent before this.
         let named = read.get(NAMED).map_or(0, |(position, _)| position + 1);
         // Positions stay ahead after fast clocks, and the digests must reach what is sent from now on.
-        let named = named.min(clock::wall_clock().0);
+        let named = named.min(self.clock.wall().0);
         let sql = "SELECT min(sent_at) FROM posts INDEXED BY displaced
             WHERE room = ? AND position > ? AND position > sent_at AND author != ? AND target IS NULL";
         let late =

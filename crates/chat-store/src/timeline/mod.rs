@@ -29,8 +29,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use base::{MessageId, NodeId, Stamp};
+use clock::Clock;
 use rooms::record::Signed;
-use rooms::{Message, RecordId, RoomId};
+use rooms::{Account, Message, RecordId, RoomId};
 use rusqlite::Row;
 
 pub use amendments::Outlived;
@@ -149,6 +150,7 @@ const COLUMNS: &str =
 
 pub struct Timeline {
     pub database: Database,
+    clock: Clock,
     rooms: HashMap<RoomId, Room>,
     unsaved: BTreeSet<RoomId>,
     digests: HashMap<RoomId, marks::Digests>,
@@ -227,8 +229,8 @@ pub struct Kept {
 }
 
 impl Timeline {
-    pub fn open(path: &Path, now: Stamp) -> Result<Self> {
-        let database = Database::open(path, SCHEMA)?;
+    pub fn open(path: &Path, clock: Clock) -> Result<Self> {
+        let (database, now) = (Database::open(path, SCHEMA)?, clock.wall());
         if !database.begin_shrinking()? {
             let path = path.display();
             tracing::warn!("{path} cannot shrink until a start finds room for two more copies");
@@ -277,7 +279,7 @@ impl Timeline {
             first,
             born,
             has_nameless_room,
-            ..Self::over(database)
+            ..Self::over(database, clock)
         };
         for (id, room) in listed {
             let Ok((room, is_unplaced, is_unindexed, is_unreviewed)) = room else {
@@ -294,10 +296,11 @@ impl Timeline {
     }
 
     /// One that knows nothing yet of what is in the file.
-    fn over(database: Database) -> Self {
+    fn over(database: Database, clock: Clock) -> Self {
         Self {
             reviews: VecDeque::new(),
             database,
+            clock,
             rooms: HashMap::new(),
             unsaved: BTreeSet::new(),
             digests: HashMap::new(),
@@ -327,6 +330,11 @@ impl Timeline {
 
     pub fn room(&self, id: RoomId) -> Room {
         self.rooms.get(&id).copied().unwrap_or_default()
+    }
+
+    /// One that is above all that the account's rooms have, and all that is dated before now.
+    pub fn next_position(&self, account: &Account) -> u64 {
+        account.rooms.keys().map(|it| self.room(*it).end).fold(self.clock.wall().0, u64::max) + 1
     }
 
     pub fn number(&self) -> u64 {

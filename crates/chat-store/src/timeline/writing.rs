@@ -166,7 +166,7 @@ impl Timeline {
     /// IRC names a place by its millisecond, so one that may have been shown takes no more. An end that
     /// is ahead of the clock moves on at the clock's pace at most, or a busy room's would run away.
     fn floor(&mut self, id: RoomId) -> u64 {
-        let (next, now) = ((self.room(id).end + 1).next_multiple_of(1000), clock::wall_clock().0);
+        let (next, now) = ((self.room(id).end + 1).next_multiple_of(1000), self.clock.wall().0);
         if self.just_placed.0 != now / 1000 {
             self.just_placed = (now / 1000, Default::default());
         }
@@ -248,9 +248,10 @@ impl Timeline {
             position = wanted + 1 + RandomState::new().hash_one(position) % spread;
             spread *= 2;
         }
+        let time = sent_at.min(self.clock.wall());
         let room = self.room_mut(id)?;
         room.end = room.end.max(position);
-        room.time = room.time.max(sent_at.min(clock::wall_clock()));
+        room.time = room.time.max(time);
         self.unsaved.insert(id);
         Ok(position)
     }

@@ -8,13 +8,12 @@ use client::Id;
 use client::notifications::{Notification, Subject};
 use rooms::{Account, AccountId, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
-use sessions::clock;
 
 use super::Notifier;
 use super::tables::{FLOORS, PROGRESS};
 use crate::answer::{self, Unread};
-use crate::dispatch::Asker;
-use crate::engine::Engine;
+use crate::model::Model;
+use crate::view::View;
 use crate::words::word;
 
 /// One look reads so many posts.
@@ -35,13 +34,13 @@ pub struct Progress {
     pub failures: u32,
 }
 
-impl Engine {
+impl Progress {
     /// That of a subscription to which nothing so far is news.
-    pub(super) fn present(&self, account: AccountId) -> Progress {
-        Progress {
-            cursor: self.timeline.number(),
+    pub fn present(model: &Model, account: AccountId) -> Self {
+        Self {
+            cursor: model.messages.timeline.number(),
             passed: BTreeMap::new(),
-            invitations: self
+            invitations: model
                 .driver
                 .account(account)
                 .into_iter()
@@ -51,34 +50,42 @@ impl Engine {
             failures: 0,
         }
     }
+}
 
+impl Notifier {
     /// Gives each new room of a subscriber its floor. History is placed by its times, so whatever of it
     /// the node has yet to read lies below the present.
-    pub fn set_floors(&mut self, id: AccountId) -> Result<()> {
-        let subscriber = self.notifier.subscribers.get_mut(&id);
-        let Some((subscriber, account)) = subscriber.zip(self.driver.account(id)) else {
+    pub fn set_floors(&mut self, model: &mut Model, id: AccountId) -> Result<()> {
+        let subscriber = self.subscribers.get_mut(&id);
+        let Some((subscriber, account)) = subscriber.zip(model.driver.account(id)) else {
             return Ok(());
         };
         if subscriber.floors.keys().eq(account.rooms.keys()) {
             return Ok(());
         }
         let floor = |id: &RoomId| {
-            let room = self.timeline.room(*id);
-            let end = if room.has_history { room.end } else { clock::wall_clock().0 };
+            let room = model.messages.timeline.room(*id);
+            let end = if room.has_history { room.end } else { model.clock().wall().0 };
             (*id, subscriber.floors.get(id).copied().unwrap_or(end))
         };
         subscriber.floors = account.rooms.keys().map(floor).collect();
-        self.timeline.must_sync = true;
-        FLOORS.put(&self.timeline.database, &id, &subscriber.floors)
+        model.messages.timeline.must_sync = true;
+        FLOORS.put(&model.messages.timeline.database, &id, &subscriber.floors)
     }
 
     /// The room's history has been read, so what lies past its `end` is news, whatever the clocks say.
-    pub fn lower_floor(&mut self, account: AccountId, room: RoomId, end: u64) -> Result<()> {
-        if let Some(subscriber) = self.notifier.subscribers.get_mut(&account)
+    pub fn lower_floor(
+        &mut self,
+        model: &Model,
+        account: AccountId,
+        room: RoomId,
+        end: u64,
+    ) -> Result<()> {
+        if let Some(subscriber) = self.subscribers.get_mut(&account)
             && subscriber.floors.get(&room) > Some(&end)
         {
             subscriber.floors.insert(room, end);
-            FLOORS.put(&self.timeline.database, &account, &subscriber.floors)?;
+            FLOORS.put(&model.messages.timeline.database, &account, &subscriber.floors)?;
         }
         Ok(())
     }
@@ -86,60 +93,61 @@ impl Engine {
     /// The account's join began at this `number`, when the room had that `end`. Its cursors have gone on since.
     pub fn notify_from(
         &mut self,
+        model: &Model,
         account: AccountId,
         room: RoomId,
         number: u64,
         end: u64,
     ) -> Result<()> {
-        let Notifier { subscribers, active, .. } = &mut self.notifier;
+        let Self { subscribers, active, .. } = self;
         for id in subscribers.get(&account).into_iter().flat_map(|it| &it.subscriptions) {
             let progress = &mut active.get_mut(id).expect("it is active").progress;
             if progress.cursor > number {
                 progress.passed.insert(room, number);
-                PROGRESS.put(&self.timeline.database, id, progress)?;
+                PROGRESS.put(&model.messages.timeline.database, id, progress)?;
             }
         }
-        self.lower_floor(account, room, end)
+        self.lower_floor(model, account, room, end)
     }
 
     /// Moves `progress` past the next notification, or some of the way to the number `through`.
     pub(super) fn next_notification(
         &self,
-        asker: &Asker,
+        view: View,
         progress: &mut Progress,
         through: u64,
     ) -> Result<Option<Notification>> {
-        if let Some(invitation) = self.next_invitation(asker, progress) {
+        if let Some(invitation) = self.next_invitation(view, progress) {
             return Ok(Some(invitation));
         }
-        let (Progress { cursor, passed, .. }, account) = (progress, self.account(asker));
-        let stale = self.notifier.ages.stale.min(through);
+        let (Progress { cursor, passed, .. }, account) = (progress, view.account());
+        let stale = self.ages.stale.min(through);
         *cursor = stale.max(*cursor);
         let is_heard =
             |room: &RoomId| account.rooms.contains_key(room) && account.level(*room) != Level::None;
-        let is_open = |room: &RoomId| self.driver.room(asker.account, *room).is_ok();
+        let is_open = |room: &RoomId| view.driver.room(view.asker.account, *room).is_ok();
         passed.retain(|room, from| is_heard(room) && from < cursor);
         if let Some((room, from)) = passed.iter_mut().find(|it| is_open(it.0)) {
             *from = stale.max(*from);
-            return self.next_message(asker, &[*room], from, *cursor);
+            return self.next_message(view, &[*room], from, *cursor);
         }
-        let has_news = |room: &RoomId| self.timeline.room(*room).number > *cursor;
+        let has_news = |room: &RoomId| view.timeline.room(*room).number > *cursor;
         let (open, closed): (Vec<_>, _) =
-            self.rooms_of(asker).filter(has_news).filter(is_heard).partition(is_open);
+            view.rooms().filter(has_news).filter(is_heard).partition(is_open);
         closed.into_iter().for_each(|room| _ = passed.entry(room).or_insert(*cursor));
-        self.next_message(asker, &open, cursor, through)
+        self.next_message(view, &open, cursor, through)
     }
 
     fn next_message(
         &self,
-        asker: &Asker,
+        view: View,
         rooms: &[RoomId],
         cursor: &mut u64,
         through: u64,
     ) -> Result<Option<Notification>> {
-        let (posts, end) = self.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
+        let (posts, end) = view.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
         for (number, room, row) in posts {
-            if let Some(message) = self.notification(asker, &self.timeline.row(room, row)?)? {
+            if let Some(message) = self.notification(view, &view.timeline.row(room, row)?)? {
                 *cursor = number;
                 return Ok(Some(message));
             }
@@ -148,16 +156,16 @@ impl Engine {
         Ok(None)
     }
 
-    fn next_invitation(&self, asker: &Asker, progress: &mut Progress) -> Option<Notification> {
-        if !asker.sees_all() {
+    fn next_invitation(&self, view: View, progress: &mut Progress) -> Option<Notification> {
+        if !view.asker.sees_all() {
             return None;
         }
-        let open: Vec<_> = self.driver.invitations(asker.account).collect();
+        let open: Vec<_> = view.driver.invitations(view.asker.account).collect();
         // A second one to the same room is no news.
         let had = open.iter().filter(|(it, _)| progress.invitations.contains(&it.id));
         let rooms: BTreeSet<_> = had.map(|(it, _)| it.body.address.id()).collect();
         let had = open.iter().filter(|(it, _)| rooms.contains(&it.body.address.id()));
-        let unanswered = self.account(asker).unanswered();
+        let unanswered = view.account().unanswered();
         let known = unanswered.filter(|id| progress.invitations.contains(id));
         progress.invitations = had.map(|(it, _)| it.id).chain(known).collect();
         let (invitation, invited) = open
@@ -183,25 +191,25 @@ impl Engine {
         })
     }
 
-    fn notification(&self, asker: &Asker, kept: &Kept) -> Result<Option<Notification>> {
-        let (account, author) = (self.account(asker), kept.message.post.author);
-        let subscriber = &self.notifier.subscribers[&asker.account];
+    fn notification(&self, view: View, kept: &Kept) -> Result<Option<Notification>> {
+        let (account, author) = (view.account(), kept.message.post.author);
+        let subscriber = &self.subscribers[&view.asker.account];
         let floor = subscriber.floors.get(&kept.room);
-        let is_unread = self.stays_shown(kept)
+        let is_unread = view.messages.stays_shown(view.driver, kept)
             && kept.is_placed()
             && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
-            && author != asker.account
+            && author != view.asker.account
             && !account.ignored.contains(&author);
         if !is_unread {
             return Ok(None);
         }
-        let message = self.view(asker, kept)?;
+        let message = view.message(kept)?;
         let wants_all = account.level(kept.room) == Level::All
             && kept.position > subscriber.plain_floors.get(&kept.room).copied();
         if !message.mentions_me && !wants_all {
             return Ok(None);
         }
-        let room = self.summary(account, kept.room, Unread::default());
+        let room = view.summary(kept.room, Unread::default());
         let data = Subject {
             id: Id(message.id.0.0),
             room: Id(room.id.0.0),

@@ -15,33 +15,35 @@ mod choice;
 mod schedule;
 mod tables;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
+use base::Instant;
 use client::Refusal;
 use client::notifications::SubscriptionId;
-use push::{Target, Vapid};
+use push::{Notifications, Target, Vapid};
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use users::{Id, RateLimit, Subject, User, hash};
 
-use super::dispatch::Failure;
-use super::engine::Engine;
+pub use calls::turned_off;
+
+use crate::failure::Failure;
+use crate::host::Driver;
+use crate::model::Model;
 use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
-pub(super) use tables::ALIASES;
 use tables::{FLOORS, LEVELS, PLAIN_FLOORS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
 
-#[derive(Default)]
 pub struct Notifier {
-    subscribers: HashMap<AccountId, Subscriber>,
-    active: HashMap<SubscriptionId, Active>,
+    config: Notifications,
+    subscribers: BTreeMap<AccountId, Subscriber>,
+    active: BTreeMap<SubscriptionId, Active>,
     vapid: Option<Arc<Vapid>>,
-    pub ages: Ages,
-    pub schedule: Schedule,
+    ages: Ages,
+    schedule: Schedule,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,18 +82,27 @@ struct Active {
     waits_since: Option<Instant>,
 }
 
-impl Engine {
-    pub fn load_notifications(&mut self) -> Result<()> {
-        for (account, levels) in LEVELS.load(&self.registry.0)? {
-            self.driver.presume_levels(account, levels);
+impl Active {
+    fn is_orphan(&self, driver: &Driver) -> bool {
+        self.user.check().is_err() || driver.account(self.subscription.account).is_none()
+    }
+}
+
+impl Notifier {
+    pub fn open(model: &mut Model, config: Notifications) -> Result<Self> {
+        for (account, levels) in LEVELS.load(&model.accounts.registry.0)? {
+            model.driver.presume_levels(account, levels);
         }
-        self.follow_subscriptions()
+        let (subscribers, active, vapid, ages, schedule) = Default::default();
+        let mut notifier = Self { config, subscribers, active, vapid, ages, schedule };
+        notifier.follow_subscriptions(model)?;
+        Ok(notifier)
     }
 
     /// Moves the subscriptions of an earlier release into the users' log. It does so once, so that none that was
     /// removed comes back with an older file.
-    pub fn inherit_subscriptions(&mut self) -> Result<(), Failure> {
-        let (users, registry) = (&self.service.users, &self.registry.0);
+    pub fn inherit_subscriptions(model: &Model) -> Result<(), Failure> {
+        let (users, registry) = (model.host.users(), &model.accounts.registry.0);
         if !SUBSCRIPTIONS.exists(registry)? {
             return Ok(());
         }
@@ -119,57 +130,54 @@ impl Engine {
     }
 
     /// Serves the subscriptions that the users' log has, and no others.
-    pub fn follow_subscriptions(&mut self) -> Result<()> {
-        let (service, is_trusted) = (self.service.clone(), self.merges.is_some());
-        let key = service.users.setting(Subject::PushKey, own());
-        self.notifier.vapid = key.and_then(|it| Vapid::load(&it).ok()).map(Arc::new);
-        let all = service.users.settings(Subject::Subscription).into_iter();
+    pub fn follow_subscriptions(&mut self, model: &mut Model) -> Result<()> {
+        let (host, is_trusted) = (model.host.clone(), model.accounts.is_log_trusted());
+        let key = host.users().setting(Subject::PushKey, own());
+        self.vapid = key.and_then(|it| Vapid::load(&it).ok()).map(Arc::new);
+        let all = host.users().settings(Subject::Subscription).into_iter();
         let all: BTreeMap<_, Subscription> =
             all.filter_map(|it| serde_json::from_slice(&it).ok()).collect();
-        let gone = self.notifier.active.keys().filter(|id| !all.contains_key(*id)).copied();
-        self.end_subscriptions(gone.collect())?;
+        let gone = self.active.keys().filter(|id| !all.contains_key(*id)).copied();
+        self.end_subscriptions(model, gone.collect())?;
 
-        let timeline = &self.timeline.database;
+        let timeline = &model.messages.timeline.database;
         let (mut progress, floors) =
             (PROGRESS.load(timeline)?, [FLOORS.load(timeline)?, PLAIN_FLOORS.load(timeline)?]);
         let (known, mut ended) =
-            (BTreeSet::from_iter(self.notifier.subscribers.keys().copied()), Vec::new());
+            (BTreeSet::from_iter(self.subscribers.keys().copied()), Vec::new());
         for (id, subscription) in all {
             let account = subscription.account;
-            let Some(user) = service.users.by_hash(subscription.token_hash) else {
-                ended.extend(service.users.has_ended(subscription.token_hash).then_some(id));
+            let Some(user) = host.users().by_hash(subscription.token_hash) else {
+                ended.extend(host.users().has_ended(subscription.token_hash).then_some(id));
                 continue;
             };
             let saved = progress.remove(&id);
-            match (self.notifier.active.get_mut(&id), self.accounts.get(&user.key)) {
+            match (self.active.get_mut(&id), model.accounts.of_user(&user.key)) {
                 (Some(active), _) => active.subscription = subscription,
-                (None, Some(own)) if *own == account => self.activate(
-                    id,
-                    subscription,
-                    user,
-                    saved.unwrap_or_else(|| self.present(account)),
-                )?,
+                (None, Some(own)) if own == account => {
+                    let progress = saved.unwrap_or_else(|| Progress::present(model, account));
+                    self.activate(model, id, subscription, user, progress)?
+                }
                 (None, own) => ended.extend((own.is_some() && is_trusted).then_some(id)),
             }
         }
-        self.end_subscriptions(ended)?;
+        self.end_subscriptions(model, ended)?;
         let [floors, plain_floors] = floors;
-        for (account, subscriber) in
-            self.notifier.subscribers.iter_mut().filter(|it| !known.contains(it.0))
+        for (account, subscriber) in self.subscribers.iter_mut().filter(|it| !known.contains(it.0))
         {
             subscriber.floors = floors.get(account).cloned().unwrap_or_default();
             subscriber.plain_floors = plain_floors.get(account).cloned().unwrap_or_default();
         }
         // Until then the log may yet bring their subscriptions.
         if is_trusted {
-            let new = self.notifier.subscribers.keys().filter(|it| !known.contains(it)).copied();
-            Vec::from_iter(new).into_iter().try_for_each(|it| self.set_floors(it))?;
-            let timeline = &self.timeline.database;
+            let new = self.subscribers.keys().filter(|it| !known.contains(it)).copied();
+            Vec::from_iter(new).into_iter().try_for_each(|it| self.set_floors(model, it))?;
+            let timeline = &model.messages.timeline.database;
             progress.keys().try_for_each(|id| PROGRESS.remove(timeline, id))?;
             for account in floors
                 .keys()
                 .chain(plain_floors.keys())
-                .filter(|it| !self.notifier.subscribers.contains_key(it))
+                .filter(|it| !self.subscribers.contains_key(it))
             {
                 FLOORS.remove(timeline, account)?;
                 PLAIN_FLOORS.remove(timeline, account)?;
@@ -180,15 +188,16 @@ impl Engine {
 
     fn activate(
         &mut self,
+        model: &mut Model,
         id: SubscriptionId,
         subscription: Subscription,
         user: Arc<User>,
         progress: Progress,
     ) -> Result<()> {
-        PROGRESS.put(&self.timeline.database, &id, &progress)?;
-        self.timeline.must_sync = true;
+        PROGRESS.put(&model.messages.timeline.database, &id, &progress)?;
+        model.messages.timeline.must_sync = true;
         let subscriber =
-            self.notifier.subscribers.entry(subscription.account).or_insert_with(|| Subscriber {
+            self.subscribers.entry(subscription.account).or_insert_with(|| Subscriber {
                 subscriptions: BTreeSet::new(),
                 floors: BTreeMap::new(),
                 plain_floors: BTreeMap::new(),
@@ -202,62 +211,58 @@ impl Engine {
             user,
             progress,
             saved,
-            saved_at: Instant::now(),
+            saved_at: model.clock().instant(),
             through,
             state,
             problem: None,
             was_slow,
             waits_since: None,
         };
-        self.notifier.active.insert(id, active);
+        self.active.insert(id, active);
         Ok(())
     }
 
     /// Ends those whose token has been revoked or has expired, or whose account has been replaced.
-    pub fn end_orphaned_subscriptions(&mut self) -> Result<()> {
-        let orphans = self.notifier.active.iter().filter(|(_, it)| self.is_orphan(it));
-        self.end_subscriptions(orphans.map(|(id, _)| *id).collect())
+    pub fn tick(&mut self, model: &Model) -> Result<()> {
+        self.ages.note(model.clock().instant(), model.messages.timeline.number());
+        let orphans = self.active.iter().filter(|(_, it)| it.is_orphan(&model.driver));
+        self.end_subscriptions(model, orphans.map(|(id, _)| *id).collect())
     }
 
-    fn is_orphan(&self, it: &Active) -> bool {
-        it.user.check().is_err() || self.driver.account(it.subscription.account).is_none()
-    }
-
-    fn end_subscriptions(&mut self, ids: Vec<SubscriptionId>) -> Result<()> {
+    fn end_subscriptions(&mut self, model: &Model, ids: Vec<SubscriptionId>) -> Result<()> {
         if !ids.is_empty() {
-            self.service.users.end_settings(ids.iter().copied().map(log_id).collect());
+            model.host.users().end_settings(ids.iter().copied().map(log_id).collect());
         }
-        ids.into_iter().try_for_each(|id| self.deactivate(id))
+        ids.into_iter().try_for_each(|id| self.deactivate(model, id))
     }
 
-    fn deactivate(&mut self, id: SubscriptionId) -> Result<()> {
-        let Some(ended) = self.notifier.active.remove(&id) else { return Ok(()) };
+    fn deactivate(&mut self, model: &Model, id: SubscriptionId) -> Result<()> {
+        let Some(ended) = self.active.remove(&id) else { return Ok(()) };
         if let State::Sending(task) = ended.state {
             task.abort();
         }
         let account = ended.subscription.account;
-        let subscriber =
-            self.notifier.subscribers.get_mut(&account).expect("it had a subscription");
+        let subscriber = self.subscribers.get_mut(&account).expect("it had a subscription");
         subscriber.subscriptions.remove(&id);
         if subscriber.subscriptions.is_empty() {
-            self.notifier.subscribers.remove(&account);
-            FLOORS.remove(&self.timeline.database, &account)?;
-            PLAIN_FLOORS.remove(&self.timeline.database, &account)?;
+            self.subscribers.remove(&account);
+            FLOORS.remove(&model.messages.timeline.database, &account)?;
+            PLAIN_FLOORS.remove(&model.messages.timeline.database, &account)?;
         }
-        PROGRESS.remove(&self.timeline.database, &id)
+        PROGRESS.remove(&model.messages.timeline.database, &id)
     }
 
     /// Makes it at its first use.
-    fn vapid(&mut self) -> Result<Arc<Vapid>, Failure> {
-        if let Some(vapid) = &self.notifier.vapid {
+    fn vapid(&mut self, model: &Model) -> Result<Arc<Vapid>, Failure> {
+        if let Some(vapid) = &self.vapid {
             return Ok(vapid.clone());
         }
-        if self.merges.is_none() {
+        if !model.accounts.is_log_trusted() {
             return Err(Refusal::from(users::Doubt::Unread).into());
         }
         let key = Vapid::generate()?;
-        self.service.users.set(None, Subject::PushKey, own(), key.clone())?;
-        Ok(self.notifier.vapid.insert(Vapid::load(&key)?.into()).clone())
+        model.host.users().set(None, Subject::PushKey, own(), key.clone())?;
+        Ok(self.vapid.insert(Vapid::load(&key)?.into()).clone())
     }
 }
 

@@ -7,22 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use base::MessageId;
+use base::{Instant, MessageId};
 use client::notifications::{Notification, SubscriptionId};
 use push::{Delivery, Outcome};
 use rooms::{AccountId, RoomId};
-use sessions::clock;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 use users::{RateLimit, files_for_silent_receivers};
 
-use super::Active;
 use super::choice::Progress;
 use super::tables::PROGRESS;
-use crate::dispatch::Asker;
-use crate::engine::Engine;
+use super::{Active, Notifier};
+use crate::asker::Asker;
+use crate::model::Model;
+use crate::view::{View, size};
 
 /// A push waits so long, so that a message which is read on one device does not ring on another.
 const GRACE: Duration = Duration::from_secs(2);
@@ -113,9 +113,9 @@ fn pause(failures: u32, asked: Duration) -> Option<Duration> {
 
 impl Default for Schedule {
     fn default() -> Self {
-        let (due, runtime, requests, reports, bell) = Default::default();
-        let (now, slots) = (Instant::now(), MAX_REQUESTS.map(Slots::new));
-        Self { due, rests_until: now, runtime, requests, reports, slots, bell }
+        let (due, rests_until, runtime, requests, reports, bell) = Default::default();
+        let slots = MAX_REQUESTS.map(Slots::new);
+        Self { due, rests_until, runtime, requests, reports, slots, bell }
     }
 }
 
@@ -126,16 +126,6 @@ impl Drop for Schedule {
 }
 
 impl Schedule {
-    /// Returns once [`Engine::notify`] has work.
-    pub async fn wait(&mut self) {
-        let next = self.next_time();
-        tokio::select! {
-            Some(report) = self.requests.join_next() => self.reports.extend(report),
-            () = sleep_until(next.unwrap_or(self.rests_until)), if next.is_some() => {}
-            () = self.bell.notified() => {}
-        }
-    }
-
     fn next_time(&self) -> Option<Instant> {
         let turn = self.slots.iter().any(Slots::has_turn).then_some(self.rests_until);
         turn.or(self.due.first().map(|it| it.0.max(self.rests_until)))
@@ -165,160 +155,188 @@ impl Schedule {
     }
 }
 
-impl Engine {
+impl Notifier {
+    /// Returns once a request has ended, or has given up its slot.
+    pub async fn wait(&mut self) {
+        let Schedule { requests, reports, bell, .. } = &mut self.schedule;
+        tokio::select! {
+            Some(report) = requests.join_next() => reports.extend(report),
+            () = bell.notified() => {}
+        }
+    }
+
+    /// When the next subscription is [due](Self::notify).
+    pub fn next_time(&self) -> Option<Instant> {
+        self.schedule.next_time()
+    }
+
     /// The account may have news.
-    pub fn wake_subscriptions(&mut self, account: AccountId) -> Result<()> {
-        let Some(subscriber) = self.notifier.subscribers.get(&account) else { return Ok(()) };
-        let is_idle = |id: &_| matches!(self.notifier.active[id].state, State::Idle);
+    pub fn wake_subscriptions(&mut self, model: &mut Model, account: AccountId) -> Result<()> {
+        let Some(subscriber) = self.subscribers.get(&account) else { return Ok(()) };
+        let is_idle = |id: &_| matches!(self.active[id].state, State::Idle);
         let idle: Vec<_> = subscriber.subscriptions.iter().copied().filter(is_idle).collect();
-        idle.into_iter().for_each(|id| self.go_on(id));
-        self.set_floors(account)
+        idle.into_iter().for_each(|id| self.go_on(model, id));
+        self.set_floors(model, account)
     }
 
     /// Takes in the answers, and serves the subscriptions that are due.
-    pub fn notify(&mut self) -> Result<()> {
-        while let Some(report) = self.notifier.schedule.requests.try_join_next() {
-            self.notifier.schedule.reports.extend(report);
+    pub fn notify(&mut self, model: &mut Model) -> Result<()> {
+        while let Some(report) = self.schedule.requests.try_join_next() {
+            self.schedule.reports.extend(report);
         }
-        let schedule = &mut self.notifier.schedule;
+        let schedule = &mut self.schedule;
         if schedule.next_time().is_none() && schedule.reports.is_empty() {
             return Ok(());
         }
-        let start = Instant::now();
-        std::mem::take(&mut schedule.reports).into_iter().try_for_each(|it| self.on_report(it))?;
-        while self.notifier.schedule.next_time().is_some_and(|at| at <= start)
-            && start.elapsed() < SLICE
-            && let Some(id) = self.notifier.schedule.pop()
+        let start = model.clock().instant();
+        std::mem::take(&mut schedule.reports)
+            .into_iter()
+            .try_for_each(|it| self.on_report(model, it))?;
+        while self.schedule.next_time().is_some_and(|at| at <= start)
+            && model.clock().since(start) < SLICE
+            && let Some(id) = self.schedule.pop()
         {
-            self.serve(id)?;
+            self.serve(model, id)?;
         }
-        self.registry.0.commit()?;
-        self.timeline.commit()?;
-        let rests_until = &mut self.notifier.schedule.rests_until;
-        *rests_until = start.max(*rests_until) + 4 * start.elapsed();
+        model.commit()?;
+        let rests_until = &mut self.schedule.rests_until;
+        *rests_until = start.max(*rests_until) + 4 * model.clock().since(start);
         Ok(())
     }
 
     fn active(&mut self, id: SubscriptionId) -> &mut Active {
-        self.notifier.active.get_mut(&id).expect("it has been looked up")
+        self.active.get_mut(&id).expect("it has been looked up")
     }
 
-    fn serve_in(&mut self, id: SubscriptionId, wait: Duration) {
+    fn serve_in(&mut self, model: &Model, id: SubscriptionId, wait: Duration) {
         self.active(id).state = State::Due;
-        self.notifier.schedule.due.insert((Instant::now() + wait, id));
+        self.schedule.due.insert((model.clock().instant() + wait, id));
     }
 
     /// Ends what it is being served, and then takes on all that has come since.
-    fn go_on(&mut self, id: SubscriptionId) {
-        let (last, it) = (self.timeline.number(), self.active(id));
+    fn go_on(&mut self, model: &Model, id: SubscriptionId) {
+        let (last, it) = (model.messages.timeline.number(), self.active(id));
         it.waits_since = None;
         if it.progress.cursor < it.through {
-            self.serve_in(id, Duration::ZERO);
+            self.serve_in(model, id, Duration::ZERO);
         } else if std::mem::replace(&mut it.through, last) < last {
             let wait = if it.subscription.target.is_push() { GRACE } else { Duration::ZERO };
-            self.serve_in(id, wait);
+            self.serve_in(model, id, wait);
         } else {
             it.state = State::Idle;
         }
     }
 
-    fn serve(&mut self, id: SubscriptionId) -> Result<()> {
-        let Some(it) = self.notifier.active.get(&id) else { return Ok(()) };
-        if self.is_orphan(it) {
-            return self.end_subscriptions(vec![id]);
+    fn serve(&mut self, model: &mut Model, id: SubscriptionId) -> Result<()> {
+        let Some(it) = self.active.get(&id) else { return Ok(()) };
+        if it.is_orphan(&model.driver) {
+            return self.end_subscriptions(model, vec![id]);
         }
         let asker = Asker { user: it.user.clone(), account: it.subscription.account };
-        if !self.chat.notifications.enabled
-            || self.service.blocked.load().accounts.contains(&asker.account)
+        if !self.config.enabled
+            || model.host.blocked().accounts.contains(&asker.account)
             || asker.may_read().is_err()
         {
-            return self.pass(id, self.present(asker.account));
+            return self.pass(model, id, Progress::present(model, asker.account));
         }
-        if self.has_most_requests(it) || !self.service.users.are_trusted() {
-            self.serve_in(id, RECHECK);
+        if self.has_most_requests(it) || !model.host.users().are_trusted() {
+            self.serve_in(model, id, RECHECK);
             return Ok(());
         }
-        let slots = &mut self.notifier.schedule.slots[usize::from(it.was_slow)];
+        let slots = &mut self.schedule.slots[usize::from(it.was_slow)];
         let Ok(slot) = slots.free.clone().try_acquire_owned() else {
             slots.waiting.push_back(id);
             return Ok(());
         };
-        let (sidings, bell) = (slots.sidings.clone(), self.notifier.schedule.bell.clone());
+        let (sidings, bell) = (slots.sidings.clone(), self.schedule.bell.clone());
         let mut progress = it.progress.clone();
-        let Some(notification) = self.next_notification(&asker, &mut progress, it.through)? else {
-            return self.pass(id, progress);
+        let Some(notification) =
+            self.next_notification(View::new(model, &asker), &mut progress, it.through)?
+        else {
+            return self.pass(model, id, progress);
         };
-        if self.awaits_room(id, &notification)
-            || !self.notifier.subscribers[&asker.account].rate.allow(clock::now().instant, 1)
+        if self.awaits_room(model, id, &notification)
+            || !self.subscribers[&asker.account].rate.allow(model.clock().instant(), 1)
         {
-            self.serve_in(id, RECHECK);
+            self.serve_in(model, id, RECHECK);
             return Ok(());
         }
         progress.tried = Some(notification.data.id);
-        asker.charge(crate::view::size(&notification));
+        asker.charge(size(&notification));
         let name = blake3::hash(&[id.0, notification.data.room.0, notification.data.id.0].concat());
         let delivery = Delivery {
             target: self.active(id).subscription.target.clone(),
             id: format!("msg_{:.32}", name.to_hex()),
             notification,
-            config: self.chat.notifications.clone(),
-            vapid: self.notifier.vapid.clone(),
+            config: self.config.clone(),
+            vapid: self.vapid.clone(),
         };
+        let clock = model.clock().clone();
         let request = async move {
-            let start = Instant::now();
+            let start = clock.instant();
             let outcome = tokio::select! {
                 outcome = delivery.send() => outcome,
                 never = keep(slot, &sidings, &bell) => never,
             };
-            Report { id, outcome, took: start.elapsed(), progress }
+            Report { id, outcome, took: clock.since(start), progress }
         };
-        self.active(id).state = State::Sending(self.notifier.schedule.spawn(request)?);
+        self.active(id).state = State::Sending(self.schedule.spawn(request)?);
         Ok(())
     }
 
     fn has_most_requests(&self, it: &Active) -> bool {
-        let own = self.notifier.subscribers[&it.subscription.account].subscriptions.iter();
-        let rivals = own.map(|id| &self.notifier.active[id]).filter(|other| {
+        let own = self.subscribers[&it.subscription.account].subscriptions.iter();
+        let rivals = own.map(|id| &self.active[id]).filter(|other| {
             matches!(other.state, State::Sending(_)) && other.was_slow == it.was_slow
         });
         let sort = usize::from(it.was_slow);
-        let free = self.notifier.schedule.slots[sort].free.available_permits();
+        let free = self.schedule.slots[sort].free.available_permits();
         rivals.count() >= if free > MAX_REQUESTS[sort] / 3 { MAX_ACCOUNT_REQUESTS } else { 1 }
     }
 
-    fn awaits_room(&mut self, id: SubscriptionId, notification: &Notification) -> bool {
+    fn awaits_room(
+        &mut self,
+        model: &mut Model,
+        id: SubscriptionId,
+        notification: &Notification,
+    ) -> bool {
         let room = RoomId(MessageId(notification.data.room.0));
-        if notification.r#type != "message" || self.driver.freshen(clock::now(), room) {
+        let now = model.clock().now();
+        if notification.r#type != "message" || model.driver.freshen(now, room) {
             self.active(id).waits_since = None;
             return false;
         }
-        self.active(id).waits_since.get_or_insert_with(Instant::now).elapsed() < CATCH_UP
+        now.instant - *self.active(id).waits_since.get_or_insert(now.instant) < CATCH_UP
     }
 
     /// Nothing up to `progress` notifies. A restart would find the same, unless the account has changed.
-    fn pass(&mut self, id: SubscriptionId, progress: Progress) -> Result<()> {
-        let Active { saved, saved_at, subscription, .. } = &self.notifier.active[&id];
-        let is_stale = saved_at.elapsed() > UNSAVED
-            || self.account_changes.get(&subscription.account) > Some(saved);
+    fn pass(&mut self, model: &Model, id: SubscriptionId, progress: Progress) -> Result<()> {
+        let Active { saved, saved_at, subscription, .. } = &self.active[&id];
+        let is_stale = model.clock().since(*saved_at) > UNSAVED
+            || model.messages.account_change(subscription.account) > Some(*saved);
         self.active(id).progress = progress;
-        self.go_on(id);
-        if is_stale { self.save_progress(id) } else { Ok(()) }
+        self.go_on(model, id);
+        if is_stale { self.save_progress(model, id) } else { Ok(()) }
     }
 
-    fn save_progress(&mut self, id: SubscriptionId) -> Result<()> {
+    fn save_progress(&mut self, model: &Model, id: SubscriptionId) -> Result<()> {
         let it = self.active(id);
-        (it.saved, it.saved_at) = (it.progress.cursor, Instant::now());
-        PROGRESS.put(&self.timeline.database, &id, &self.notifier.active[&id].progress)
+        (it.saved, it.saved_at) = (it.progress.cursor, model.clock().instant());
+        PROGRESS.put(&model.messages.timeline.database, &id, &self.active[&id].progress)
     }
 
-    fn on_report(&mut self, Report { id, outcome, took, progress }: Report) -> Result<()> {
-        let Some(it) = self.notifier.active.get_mut(&id) else { return Ok(()) };
+    fn on_report(
+        &mut self,
+        model: &Model,
+        Report { id, outcome, took, progress }: Report,
+    ) -> Result<()> {
+        let Some(it) = self.active.get_mut(&id) else { return Ok(()) };
         if it.progress.tried != progress.tried {
             (it.progress.tried, it.progress.failures) = (progress.tried, 0);
         }
         let retry;
         (it.problem, retry) = match outcome {
-            Outcome::Gone => return self.end_subscriptions(vec![id]),
+            Outcome::Gone => return self.end_subscriptions(model, vec![id]),
             Outcome::Delivered => (None, None),
             Outcome::Rejected(problem) => (Some(problem), None),
             Outcome::Failed(problem, asked) => {
@@ -330,8 +348,8 @@ impl Engine {
             Some(_) => it.progress.failures += 1,
             None => (it.progress, it.progress.failures) = (progress, 0),
         }
-        self.serve_in(id, retry.unwrap_or_default());
-        self.save_progress(id)
+        self.serve_in(model, id, retry.unwrap_or_default());
+        self.save_progress(model, id)
     }
 }
 

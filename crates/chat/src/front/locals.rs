@@ -7,27 +7,28 @@ use rooms::AccountId;
 use sessions::DEADLINE;
 use users::{Lease, User};
 
-use super::answer::Me;
-use super::engine::OUT_OF_SERVICE;
-use super::{Call, Caller};
+use super::Caller;
+use super::thread::OUT_OF_SERVICE;
+use crate::answer::Me;
+use crate::call::Call;
 
 impl Caller {
     /// `None` for an account of another node, or of a user who has been revoked.
     pub fn user_of(&self, account: AccountId) -> Option<String> {
-        let users = self.chat.users.lock();
-        users.get(&account).filter(|it| it.is_admin || it.check().is_ok()).map(|it| it.name.clone())
+        let user = self.chat.setup.locals.user_of(account)?;
+        (user.is_admin || user.check().is_ok()).then(|| user.name.clone())
     }
 
     /// Until the accounts have been loaded, anybody may.
     pub fn may_have_account(&self) -> bool {
-        let chat = &self.chat;
-        !*chat.is_loaded.borrow() || *chat.bell(&self.user.key).borrow()
+        let locals = &self.chat.setup.locals;
+        !*locals.is_loaded().borrow() || *locals.bell(&self.user.key).borrow()
     }
 
     /// Waits until the node knows who has an account, or says why it does not.
     pub async fn await_load(&self) -> Result<(), Refusal> {
-        let mut is_loaded = self.chat.is_loaded.subscribe();
-        let has_failed = || self.chat.faults.lock().failure.is_some();
+        let mut is_loaded = self.chat.setup.locals.is_loaded();
+        let has_failed = || self.chat.setup.faults.lock().failure.is_some();
         if !has_failed() {
             _ = tokio::time::timeout(DEADLINE, is_loaded.wait_for(|it| *it)).await;
         }
@@ -54,7 +55,7 @@ impl Caller {
 
     /// One who has made no call yet gets their account now, so that they can be invited.
     pub async fn account_of(&self, user: Arc<User>) -> Result<AccountId, Refusal> {
-        let known = self.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
+        let known = self.chat.setup.locals.account_of(&user.key);
         let other = Self { chat: self.chat.clone(), user, memory: None };
         match known {
             Some(account) => Ok(account),

@@ -6,35 +6,35 @@ use chat_store::timeline::{Direction, Kept, Places};
 use client::{Refusal, invalid};
 use rooms::{Error, RoomId};
 
-use super::answer::{Message, Page};
-use super::call::PageQuery;
-use super::dispatch::{Asker, Failure};
-use super::engine::Engine;
-use super::view::{MAX_BYTES, size};
+use super::View;
+use super::message::{MAX_BYTES, size};
+use crate::answer::{Message, Page};
+use crate::call::PageQuery;
+use crate::failure::Failure;
 
 const USUAL_PAGE: usize = 50;
 
-impl Engine {
-    pub fn page(&self, asker: &Asker, room: RoomId, query: &PageQuery) -> Result<Page, Failure> {
-        asker.may_read()?;
-        self.driver.room(asker.account, room)?;
+impl View<'_> {
+    pub fn page(&self, room: RoomId, query: &PageQuery) -> Result<Page, Failure> {
+        self.asker.may_read()?;
+        self.driver.room(self.asker.account, room)?;
         let limit = page_limit(query.limit)?;
         let around = query.middle();
         // The page has so many from before this position, and the rest from it on.
         let (split, older) = match (query.before, query.after, around, query.unread) {
             (before, None, None, false) => (before.unwrap_or(u64::MAX), limit),
             (None, Some(after), None, false) => (after.saturating_add(1), 0),
-            (None, None, None, true) => (self.first_unread(asker, room)?, 0),
+            (None, None, None, true) => (self.first_unread(room)?, 0),
             (None, None, Some(name), false) => {
-                (self.find_visible(asker, room, name)?.position.ok_or(Error::NoMessage)?, limit / 2)
+                (self.find_visible(room, name)?.position.ok_or(Error::NoMessage)?, limit / 2)
             }
             _ => return Err(invalid("give only one of before, after, around and unread").into()),
         };
         let bytes = if around.is_some() { MAX_BYTES / 4 } else { MAX_BYTES };
         let (mut messages, has_older) =
-            self.stretch(asker, room, 0..split, Direction::Older, older, bytes)?;
+            self.stretch(room, 0..split, Direction::Older, older, bytes)?;
         let (later, has_newer) =
-            self.stretch(asker, room, split..u64::MAX, Direction::Newer, limit - older, bytes)?;
+            self.stretch(room, split..u64::MAX, Direction::Newer, limit - older, bytes)?;
         messages.reverse();
         messages.extend(later);
         Ok(Page {
@@ -46,11 +46,11 @@ impl Engine {
     }
 
     /// Its position, or one past the room's end.
-    fn first_unread(&self, asker: &Asker, room: RoomId) -> anyhow::Result<u64> {
-        let (account, mut first) = (self.account(asker), self.timeline.room(room).end + 1);
+    fn first_unread(&self, room: RoomId) -> anyhow::Result<u64> {
+        let (account, mut first) = (self.account(), self.timeline.room(room).end + 1);
         let rest = account.mark(room).saturating_add(1)..u64::MAX;
         self.timeline.walk(room, rest, Direction::Newer, |position, author| {
-            let is_unread = author != asker.account && !account.ignored.contains(&author);
+            let is_unread = author != self.asker.account && !account.ignored.contains(&author);
             first = if is_unread { position } else { first };
             !is_unread
         })?;
@@ -60,26 +60,24 @@ impl Engine {
     /// Also returns whether the range has more.
     fn stretch(
         &self,
-        asker: &Asker,
         room: RoomId,
         positions: Range<u64>,
         direction: Direction,
         limit: usize,
         bytes: usize,
     ) -> Result<(Vec<Message>, bool), Failure> {
-        let (ignored, mut found) = (&self.account(asker).ignored, Vec::new());
+        let (ignored, mut found) = (&self.account().ignored, Vec::new());
         self.timeline.walk(room, positions, direction, |position, author| {
             found.extend((!ignored.contains(&author)).then_some((position, room)));
             found.len() <= limit
         })?;
-        let (messages, rest) = self.fetch(asker, &found, limit, bytes, |_| Ok(true))?;
+        let (messages, rest) = self.fetch(&found, limit, bytes, |_| Ok(true))?;
         Ok((messages, rest > 0))
     }
 
     /// The first of those that are shown and that `stays` takes. Also returns how many it has not come to.
     pub fn fetch(
         &self,
-        asker: &Asker,
         found: &Places,
         limit: usize,
         most_bytes: usize,
@@ -94,12 +92,12 @@ impl Engine {
             if let Some(kept) = self.timeline.shown_at(*room, *position)?
                 && stays(&kept)?
             {
-                let message = self.view(asker, &kept)?;
+                let message = self.message(&kept)?;
                 bytes += size(&message);
                 messages.push(message);
             }
         }
-        asker.charge(bytes);
+        self.asker.charge(bytes);
         Ok((messages, rest))
     }
 }

@@ -1,23 +1,23 @@
 //! Carries the driver's publishes, reads and streams to the core, and charges users for them.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod reads;
+
+use std::collections::{BTreeMap, HashSet};
+use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use base::Refusal::{BadClock, MaybeStored, WrongTime};
-use base::{Draft, Key, Record, Stamp, Topic, TopicId};
+use base::{Instant, Key, NodeId, Record, Stamp, Topic};
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Extent, Network, RoomId, Ticket};
-use sessions::{Line, MESSAGE_OVERHEAD, Service, clock, refused, size};
+use sessions::{MESSAGE_OVERHEAD, refused, size};
 use users::{Kind, RingPosition, User};
 
-use super::reads::Reads;
+use crate::host::{Driver, Host};
+use reads::Reads;
 
-pub type Driver = rooms::Driver<Refusal>;
-
-/// The engine starts again from its cursors if its streams bring so much during one round.
-const MAX_BACKLOG: usize = 128 << 20;
 const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The number of the call for the membership. Tickets start above it.
 const MEMBERSHIP: u64 = 0;
@@ -26,10 +26,9 @@ const PROBE: u64 = mesh::Call::INNER - 1;
 const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub struct Uplink {
-    service: Arc<Service>,
-    pub line: Line,
+    host: Rc<dyn Host>,
     /// By the numbers of their tickets.
-    calls: HashMap<u64, (Ticket, RingPosition, Work)>,
+    calls: BTreeMap<u64, (Ticket, RingPosition, Work)>,
     /// They leave once the times of their first tries are on the disk.
     publishes: Vec<(u64, Command)>,
     /// By a payer's key, and whether a call has begun them.
@@ -61,8 +60,13 @@ pub struct Charge {
 }
 
 impl Charge {
-    pub fn new(payer: Arc<User>, place: RingPosition, payload: &[u8]) -> Result<Self, Refusal> {
-        let (now, bytes) = (clock::wall_clock(), MESSAGE_OVERHEAD + payload.len());
+    pub fn new(
+        payer: Arc<User>,
+        place: RingPosition,
+        payload: &[u8],
+        now: Stamp,
+    ) -> Result<Self, Refusal> {
+        let bytes = MESSAGE_OVERHEAD + payload.len();
         payer.usage.check(Kind::Publish)?;
         payer.usage.check_at(now, Kind::Publish, place)?;
         payer.usage.add(Kind::Publish, bytes);
@@ -76,24 +80,22 @@ impl Charge {
     }
 
     /// Gives back what no store can hold.
-    pub fn on_refusal(&self, reason: base::Refusal) -> Refusal {
+    pub fn on_refusal(&self, reason: base::Refusal, now: Stamp) -> Refusal {
         let (usage, bytes) = (&self.payer.usage, self.bytes);
         if !self.may_be_kept {
             usage.refund(bytes);
-            usage.add_at(clock::wall_clock(), Kind::Publish, self.place, -(bytes as i64));
+            usage.add_at(now, Kind::Publish, self.place, -(bytes as i64));
         }
         refused(reason)
     }
 }
 
 impl Uplink {
-    pub fn new(service: Arc<Service>) -> Self {
-        let (line, (calls, publishes, interrupted, changed)) =
-            (service.switch.connect(MAX_BACKLOG), Default::default());
-        let (retention, probed) = (mesh::RETENTION, Instant::now());
+    pub fn new(host: Rc<dyn Host>) -> Self {
+        let (calls, publishes, interrupted, changed) = Default::default();
+        let (retention, probed) = (mesh::RETENTION, host.clock().instant());
         Self {
-            service,
-            line,
+            host,
             calls,
             publishes,
             reads: Reads::new(),
@@ -107,8 +109,8 @@ impl Uplink {
 
     /// Streams do not tell when stores shorten the retention, so this reads an empty topic for all of them.
     fn probe(&mut self, network: &Network) {
-        if !self.calls.is_empty() && self.probed.elapsed() >= PROBE_INTERVAL {
-            self.probed = Instant::now();
+        if !self.calls.is_empty() && self.host.clock().since(self.probed) >= PROBE_INTERVAL {
+            self.probed = self.host.clock().instant();
             let topic = network.topic(&("retention", network.node));
             let (start, limit, max_bytes) = (Start::After(cursor(None, &topic)), 1, MAX_PAGE_BYTES);
             self.submit(PROBE, Command::History { topic, start, limit, max_bytes, partial: false });
@@ -132,24 +134,17 @@ impl Uplink {
     ) -> Result<Stamp, Refusal> {
         let redated = first_try.map(|at| rooms::Message::redate(payload, at));
         let payload = redated.as_deref().unwrap_or(payload);
-        let (now, place) = (clock::wall_clock(), topic.id().into());
-        let Service { id, stamper, topics, hub, .. } = &*self.service;
-        let own = stamper.next(now);
-        let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
-        let seal = |sent_at| {
-            let salt = topics.salt(sent_at);
-            topics.seal_alone(
-                topic.clone(),
-                Draft { origin: *id, sent_at, salt, sender: "", payload },
-            )
-        };
+        let (now, place) = (self.host.clock().wall(), topic.id().into());
+        let own = self.host.stamp(now);
+        let sent_at = ticket.room().map_or(own, |room| self.host.after_shown(room, own));
+        let seal = |sent_at| self.host.seal(topic.clone(), sent_at, payload);
         // A copy with an earlier time would date the message back. Keepers take a time that they have
         // taken before, or that is only a little ahead. Of any other, only they can say which clock was wrong.
         let most = mesh::MAX_AHEAD + if is_stored { mesh::MAX_BEHIND } else { Default::default() };
         let fallback = (first_try > Some(own + most)).then(|| seal(sent_at).map(Box::new));
         let fallback = fallback.transpose()?;
         let record = seal(sent_at.max(first_try.unwrap_or_default()))?;
-        let charge = Charge::new(payer, place, payload)?;
+        let charge = Charge::new(payer, place, payload, now)?;
         self.publishes.push((ticket.number, Command::Publish(record)));
         let sent_at = first_try.unwrap_or(sent_at);
         let work = Work::Publish(charge, sent_at, fallback);
@@ -159,11 +154,6 @@ impl Uplink {
 
     pub fn release(&mut self) {
         std::mem::take(&mut self.publishes).into_iter().for_each(|(n, it)| self.submit(n, it));
-    }
-
-    /// A client is shown a message of this time, so what the room is sent next is stamped later.
-    pub fn note_shown(&self, room: RoomId, sent_at: Stamp) {
-        self.service.hub.shown.note(clock::wall_clock(), as_topic(room), sent_at);
     }
 
     pub fn read(
@@ -177,7 +167,7 @@ impl Uplink {
         let until = until.and_then(|it| Cursor::decode(it, topic.id()).ok()).map(Box::new);
         let (place, after) = (topic.id().into(), Start::After(cursor(after, &topic)));
         let start = if extent == Extent::Last { Start::Latest } else { after };
-        may_read(readers, place)?;
+        may_read(readers, place, self.host.clock().wall())?;
         let (limit, max_bytes) =
             (if extent == Extent::All { mesh::MAX_PAGE } else { 1 }, MAX_PAGE_BYTES);
         let party = (readers.first().map(|it| it.key.clone()), ticket.has_caller());
@@ -196,7 +186,7 @@ impl Uplink {
         after: &str,
     ) -> Result<(), Refusal> {
         let (place, after) = (topic.id().into(), Some(cursor(Some(after), &topic)));
-        may_read(readers, place)?;
+        may_read(readers, place, self.host.clock().wall())?;
         self.submit(ticket.number, Command::Subscribe { topic, after });
         self.calls.insert(ticket.number, (ticket, place, Work::Follow));
         Ok(())
@@ -244,13 +234,14 @@ impl Uplink {
     ) {
         if let Reply::Membership(membership) = reply {
             let network =
-                Network { retention: self.retention, ..network(&self.service, *membership) };
+                Network { retention: self.retention, ..network(self.host.id(), *membership) };
             self.probe(&network);
             return driver.set_network(network);
         }
         if let (PROBE, Reply::Page(Ok(page))) = (number, &reply) {
             self.retention = page.retention().unwrap_or(self.retention);
         }
+        let now = self.host.clock().wall();
         let Some(&mut (ticket, place, ref mut work)) = self.calls.get_mut(&number) else { return };
         match (reply, work) {
             (Reply::Tried { may_be_kept }, Work::Publish(charge, ..)) => {
@@ -265,7 +256,7 @@ impl Uplink {
                 return self.submit(number, Command::Publish(record));
             }
             (Reply::Published(result), Work::Publish(charge, sent_at, _)) => {
-                let result = result.map(|_| *sent_at).map_err(|it| charge.on_refusal(it));
+                let result = result.map(|_| *sent_at).map_err(|it| charge.on_refusal(it, now));
                 driver.on_published(ticket, result);
             }
             (Reply::Page(page), Work::Read(until)) => {
@@ -273,12 +264,7 @@ impl Uplink {
                     let bytes = MESSAGE_OVERHEAD + page.messages.iter().map(size).sum::<usize>();
                     for reader in readers {
                         reader.usage.add_shared(bytes, readers.len());
-                        reader.usage.add_at(
-                            clock::wall_clock(),
-                            Kind::Read,
-                            place,
-                            (bytes / readers.len()) as i64,
-                        );
+                        reader.usage.add_at(now, Kind::Read, place, (bytes / readers.len()) as i64);
                     }
                     let (newer, more, retention) =
                         (page.newer.encode(), page.more, page.retention());
@@ -295,7 +281,7 @@ impl Uplink {
                 self.reads.end(number);
                 self.start_reads();
             }
-            (Reply::Event(event), Work::Follow) if may_read(readers, place).is_ok() => {
+            (Reply::Event(event), Work::Follow) if may_read(readers, place, now).is_ok() => {
                 readers
                     .iter()
                     .for_each(|it| it.usage.add_shared(size(&event.message), readers.len()));
@@ -338,7 +324,7 @@ impl Uplink {
     }
 
     fn submit(&self, number: u64, command: Command) {
-        self.service.switch.submit([(self.line.call(number), command)]);
+        self.host.submit(number, command);
     }
 }
 
@@ -349,22 +335,15 @@ impl Drop for Uplink {
     }
 }
 
-pub fn network(service: &Service, membership: mesh::Membership) -> Network {
+pub fn network(node: NodeId, membership: mesh::Membership) -> Network {
     let mesh::Membership { charter, credential, directory } = membership;
-    Network { node: service.id, charter, credential, directory, retention: mesh::RETENTION }
-}
-
-/// A room has one time for all its topics, since it may move between a question and the reply.
-fn as_topic(room: RoomId) -> TopicId {
-    TopicId(room.0.0)
+    Network { node, charter, credential, directory, retention: mesh::RETENTION }
 }
 
 /// A room is read for as long as any of its readers may read.
-fn may_read(readers: &[Arc<User>], place: RingPosition) -> Result<(), Refusal> {
+fn may_read(readers: &[Arc<User>], place: RingPosition, now: Stamp) -> Result<(), Refusal> {
     let check = |User { usage, .. }: &User| {
-        usage
-            .check(Kind::Read)
-            .and_then(|()| usage.check_at(clock::wall_clock(), Kind::Read, place))
+        usage.check(Kind::Read).and_then(|()| usage.check_at(now, Kind::Read, place))
     };
     let mut verdicts = readers.iter().map(|reader| check(reader));
     verdicts.clone().find(Result::is_ok).or_else(|| verdicts.next()).unwrap_or(Ok(()))

@@ -5,9 +5,8 @@ use chat_store::timeline::Kept;
 use rooms::{RecordId, RoomId, text};
 use sessions::MESSAGE_OVERHEAD;
 
-use super::answer::{self, Message, Quote, Reaction};
-use super::dispatch::Asker;
-use super::engine::Engine;
+use super::View;
+use crate::answer::{self, Message, Quote, Reaction};
 
 /// An answer stops growing at this many bytes of messages, so that as JSON it fits a WebSocket's message.
 pub const MAX_BYTES: usize = 96 << 10;
@@ -22,17 +21,16 @@ pub fn size(part: &impl serde::Serialize) -> usize {
     MESSAGE_OVERHEAD + base::codec::encoded_len(part)
 }
 
-impl Engine {
-    pub fn view(&self, asker: &Asker, kept: &Kept) -> Result<Message> {
+impl View<'_> {
+    pub fn message(&self, kept: &Kept) -> Result<Message> {
         let (rooms::Message { post, origin, sent_at, .. }, room) = (&kept.message, kept.room);
         let (text, edited) = self.timeline.text(kept)?;
         let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
         let is_called = || {
-            let (aliases, at) =
-                (self.answers_to(asker.account), kept.position.unwrap_or(sent_at.0));
+            let (aliases, at) = (self.aliases(), kept.position.unwrap_or(sent_at.0));
             mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
         };
-        self.uplink.note_shown(room, *sent_at);
+        self.host.note_shown(room, *sent_at);
         Ok(Message {
             id: post.id,
             room,
@@ -42,14 +40,9 @@ impl Engine {
             sent_at: answer::time(*sent_at),
             position: kept.position.unwrap_or(0),
             late: kept.is_late,
-            mentions_me: !mentions.is_empty() && post.author != asker.account && is_called(),
-            reply_to: post
-                .body
-                .content
-                .answers()
-                .map(|it| self.quote(asker, room, it.0))
-                .transpose()?,
-            reactions: self.reactions(asker, room, post.id)?,
+            mentions_me: !mentions.is_empty() && post.author != self.asker.account && is_called(),
+            reply_to: post.body.content.answers().map(|it| self.quote(room, it.0)).transpose()?,
+            reactions: self.reactions(room, post.id)?,
             file: post.body.content.file().map(Into::into),
             text,
             edited,
@@ -57,15 +50,17 @@ impl Engine {
     }
 
     /// The message, if the account's pages have it.
-    pub fn visible(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
-        let ignored = &self.account(asker).ignored;
+    pub fn visible(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        let ignored = &self.account().ignored;
         let message = self.timeline.message(room, id)?;
-        Ok(message.filter(|it| self.stays_shown(it) && !ignored.contains(&it.message.post.author)))
+        Ok(message.filter(|it| {
+            self.messages.stays_shown(self.driver, it) && !ignored.contains(&it.message.post.author)
+        }))
     }
 
     /// It is looked up each time, so that no reply keeps a deleted text.
-    pub fn quote(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Quote> {
-        let Some(kept) = self.visible(asker, room, id)? else {
+    pub fn quote(&self, room: RoomId, id: RecordId) -> Result<Quote> {
+        let Some(kept) = self.visible(room, id)? else {
             return Ok(Quote { id, name: None, text: None });
         };
         let file = kept.message.post.body.content.file().map(|it| it.name.clone());
@@ -74,11 +69,11 @@ impl Engine {
         Ok(Quote { id, name: Some(kept.message.post.body.name), text })
     }
 
-    pub fn reactions(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Vec<Reaction>> {
+    pub fn reactions(&self, room: RoomId, id: RecordId) -> Result<Vec<Reaction>> {
         let mut all = self.timeline.reactions(room, id)?;
-        all.retain(|(_, author, _)| !self.account(asker).ignored.contains(author));
+        all.retain(|(_, author, _)| !self.account().ignored.contains(author));
         let mut groups: Vec<_> = all.chunk_by(|a, b| a.0 == b.0).collect();
-        let is_mine = |group: &[(_, _, _)]| group.iter().any(|it| it.1 == asker.account);
+        let is_mine = |group: &[(_, _, _)]| group.iter().any(|it| it.1 == self.asker.account);
         groups.sort_by_key(|group| std::cmp::Reverse((is_mine(group), group.len())));
         groups.truncate(MAX_EMOJI);
         // The first that came stays first, so that a button does not move away as it is pressed.

@@ -10,6 +10,8 @@ use chat_store::Database;
 use rooms::{AccountId, Saved};
 use users::FormerLink;
 
+use crate::attempt::Attempt;
+
 pub const FILE: &str = users::ACCOUNTS_FILE;
 /// `claims`, `missing`, `witnessed`, `first_nodes` and the tables of sign-ups are for what earlier releases wrote.
 const SCHEMA: &str = "
@@ -28,6 +30,8 @@ const SCHEMA: &str = "
 ";
 /// So many former accounts are kept for each user's name.
 const MAX_RETIRED: u32 = 16;
+/// The latest so many retried calls of each user are remembered.
+const MAX_RETRIED: u32 = 1024;
 
 pub struct Registry(pub Database);
 
@@ -117,6 +121,22 @@ impl Registry {
     pub fn retired(&self, user: &str) -> Result<Vec<String>> {
         let sql = "SELECT export FROM retired WHERE user = ? ORDER BY rowid DESC";
         self.0.sound("retired", sql, [user], |row| Ok(row.get(0)?))
+    }
+
+    /// Returns false if a later try has overtaken it.
+    pub fn note_attempt(&self, user_key: &str, Attempt { call, number }: Attempt) -> Result<bool> {
+        let user: [u8; 8] =
+            *blake3::hash(user_key.as_bytes()).as_bytes().first_chunk().expect("it has 32 bytes");
+        let sql = "SELECT number FROM retried WHERE user = ? AND call = ?";
+        let latest: Option<u32> =
+            self.0.sound("retried", sql, (user, call), |row| Ok(row.get(0)?))?.pop();
+        if number > latest.unwrap_or(1) {
+            self.0.write("REPLACE INTO retried VALUES (?, ?, ?)", (user, call, number))?;
+            let oldest = "DELETE FROM retried WHERE rowid IN
+                (SELECT rowid FROM retried WHERE user = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)";
+            self.0.write(oldest, (user, MAX_RETRIED))?;
+        }
+        Ok(Some(number) >= latest)
     }
 
     /// The sign-up links of releases before 0.5.0.

@@ -3,7 +3,9 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::Hash;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use base::Instant;
 
 pub struct Turns<P, W> {
     lanes: HashMap<P, Lane<W>>,
@@ -28,13 +30,13 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
         Self { lanes, order, count, clock, bytes }
     }
 
-    pub fn push(&mut self, party: P, work: W, bytes: usize) {
+    pub fn push(&mut self, party: P, work: W, bytes: usize, now: Instant) {
         if !self.lanes.contains_key(&party) {
             self.end_turn(party.clone(), Duration::ZERO);
         }
         let (empty, last_turn) = Default::default();
         let lane = self.lanes.entry(party).or_insert(Lane { work: empty, bytes: 0, last_turn });
-        lane.work.push_back((work, bytes, Instant::now()));
+        lane.work.push_back((work, bytes, now));
         lane.bytes += bytes;
         self.bytes += bytes;
     }
@@ -104,7 +106,7 @@ mod tests {
     #[test]
     fn time_is_shared_evenly_however_long_the_work_and_however_much_of_it_waits() {
         let (mut turns, mut done) = (Turns::new(), [0, 0]);
-        (0..2000).for_each(|it| turns.push(it / 1000, it % 1000, 1));
+        (0..2000).for_each(|it| turns.push(it / 1000, it % 1000, 1, Instant(0)));
         for _ in 0..410 {
             let party = turns.begin_turn().unwrap();
             assert_eq!(turns.pop(&party), Some((done[party], 1)));

@@ -7,28 +7,14 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use bytes::Bytes;
 use client::{Code, Refusal, invalid};
 use mesh::{Command, Cursor, Reply, Start};
-use rooms::file::{File, Hash, MAX_FILE_NAME, MAX_PIECE, MAX_PIECES, MAX_SIZE, Piece};
+use rooms::file::{Hash, MAX_PIECE, MAX_SIZE, Piece};
 use serde_json::{Value, json};
 use sessions::{DEADLINE, Item, Line, Read, Service, clock, refused, too_late};
 
-use super::uplink::Charge;
-use super::{Call, Caller};
-
-pub fn too_large() -> Refusal {
-    let megabytes = MAX_SIZE / 1_000_000;
-    let limits = format!(
-        "a file is at most {megabytes} MB, in up to {MAX_PIECES} pieces of up to {MAX_PIECE} bytes"
-    );
-    Refusal::new(Code::TooLarge, limits)
-}
-
-pub fn check_name(name: &str) -> Result<(), Refusal> {
-    File::is_plain_name(name).then_some(()).ok_or_else(|| {
-        invalid(format!(
-            "a file's name is 1 to {MAX_FILE_NAME} bytes, with no slash or control character"
-        ))
-    })
-}
+use super::Caller;
+use crate::attachment::too_large;
+use crate::call::Call;
+use crate::uplink::Charge;
 
 impl Caller {
     pub(super) async fn upload(
@@ -73,7 +59,8 @@ impl Caller {
         let record = topics.seal_alone(hash.topic(), draft)?;
         let piece = Piece { hash, key: record.key(), size: data.len() as u16 };
         self.user.check()?;
-        let mut charge = Charge::new(self.user.clone(), record.topic().into(), payload)?;
+        let mut charge =
+            Charge::new(self.user.clone(), record.topic().into(), payload, clock::wall_clock())?;
         let line = switch.connect_user(&self.user);
         switch.submit([(line.call(0), Command::Publish(record))]);
         outcome(&line, |item| match item {
@@ -81,9 +68,11 @@ impl Caller {
                 charge.on_try(may_be_kept);
                 None
             }
-            Item::Reply(Reply::Published(result)) => {
-                Some(result.map(|_| piece).map_err(|reason| charge.on_refusal(reason)))
-            }
+            Item::Reply(Reply::Published(result)) => Some(
+                result
+                    .map(|_| piece)
+                    .map_err(|reason| charge.on_refusal(reason, clock::wall_clock())),
+            ),
             _ => None,
         })
         .await

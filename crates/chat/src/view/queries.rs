@@ -2,64 +2,24 @@
 
 use client::{Refusal, invalid};
 use rooms::record::Role;
-use rooms::{Account, RoomId, Standing, text};
-use users::Kind;
+use rooms::{RoomId, Standing, text};
 
-use super::answer::{self, Invitation, Me, Members, Person, Unread};
-use super::dispatch::{Asker, Failure};
-use super::engine::Engine;
+use super::View;
+use crate::answer::{self, Invitation, Me, Members, Person, Unread};
+use crate::failure::Failure;
 
 const MAX_PEOPLE: usize = 1000;
 
-impl Asker {
-    /// What comes from this node's disk counts in the user's quota, and not in the node's allowance.
-    pub fn charge(&self, bytes: usize) {
-        self.user.usage.add_shared(bytes, usize::MAX);
-    }
-
-    /// Whether its token is for all rooms.
-    pub fn sees_all(&self) -> bool {
-        self.user.device.as_ref().is_none_or(|it| it.rooms.is_none())
-    }
-
-    pub fn sees(&self, room: RoomId) -> bool {
-        let allowed = self.user.device.as_ref().and_then(|it| it.rooms.as_ref());
-        allowed.is_none_or(|all| all.contains(&room))
-    }
-
-    pub fn is_limited(&self) -> bool {
-        self.user.device.as_ref().is_some_and(|it| it.is_limited())
-    }
-
-    pub fn may_read(&self) -> Result<(), Refusal> {
-        self.user.check().and_then(|()| self.user.usage.check(Kind::Read))
-    }
-}
-
-impl Engine {
-    pub fn account(&self, asker: &Asker) -> &Account {
-        self.driver.account(asker.account).expect("a call begins with an account")
-    }
-
-    /// Those on the account's list that its token may use.
-    pub fn rooms_of(&self, asker: &Asker) -> impl Iterator<Item = RoomId> {
-        self.account(asker).rooms.keys().copied().filter(|it| asker.sees(*it))
-    }
-
-    /// Those of them that it has not been removed from.
-    pub fn open_rooms(&self, asker: &Asker) -> impl Iterator<Item = RoomId> {
-        self.rooms_of(asker).filter(|room| self.driver.room(asker.account, *room).is_ok())
-    }
-
-    pub fn me(&mut self, asker: &Asker) -> anyhow::Result<Me> {
-        let mut rooms = Vec::new();
-        for room in self.rooms_of(asker).collect::<Vec<_>>() {
-            let counts = self.unread(asker, room)?;
-            rooms.push(self.summary(self.account(asker), room, counts));
-        }
-        let (account, device) = (self.account(asker), asker.user.device.as_ref());
-        let sees_all = asker.sees_all();
-        let invitations = self.driver.invitations(asker.account).map(|(it, _)| Invitation {
+impl View<'_> {
+    pub fn me(
+        &self,
+        mut count: impl FnMut(RoomId) -> anyhow::Result<Unread>,
+    ) -> anyhow::Result<Me> {
+        let summary = |room| anyhow::Ok(self.summary(room, count(room)?));
+        let rooms = self.rooms().map(summary).collect::<Result<_, _>>()?;
+        let (account, device) = (self.account(), self.asker.user.device.as_ref());
+        let sees_all = self.asker.sees_all();
+        let invitations = self.driver.invitations(self.asker.account).map(|(it, _)| Invitation {
             id: it.id,
             from: it.author,
             from_name: it.body.from_name,
@@ -68,19 +28,20 @@ impl Engine {
             room_name: it.body.room_name,
         });
         Ok(Me {
-            account: asker.account,
+            account: self.asker.account,
             name: account.name.clone(),
             rooms,
             invitations: invitations.filter(|_| sees_all).collect(),
             ignored: account.ignored.iter().copied().filter(|_| sees_all).collect(),
             device: device.map(Into::into),
-            is_admin: asker.user.is_admin,
+            is_admin: self.asker.user.is_admin,
             catching_up: account.is_catching_up,
             cursor: self.timeline.number(),
         })
     }
 
-    pub fn summary(&self, account: &Account, id: RoomId, counts: Unread) -> answer::Room {
+    pub fn summary(&self, id: RoomId, counts: Unread) -> answer::Room {
+        let account = self.account();
         let (me, joined) = (account.id(), &account.rooms[&id]);
         let (room, standing) = (self.driver.room(me, id).ok(), self.driver.standing(me, id));
         let about = room.and_then(|room| room.about());
@@ -123,13 +84,8 @@ impl Engine {
         interruption.or_else(flood).or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
     }
 
-    pub fn members(
-        &self,
-        asker: &Asker,
-        room: RoomId,
-        after: Option<String>,
-    ) -> Result<Members, Failure> {
-        let room = self.driver.room(asker.account, room)?;
+    pub fn members(&self, room: RoomId, after: Option<String>) -> Result<Members, Failure> {
+        let room = self.driver.room(self.asker.account, room)?;
         let after = after.map(|it| it.parse()).transpose().map_err(invalid)?;
         let person = |account| match room.member(account) {
             Some(member) => Some(Person {

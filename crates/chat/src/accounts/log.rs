@@ -1,0 +1,197 @@
+//! Serves each user the account that the users' log gives them.
+//!
+//! The log has the keys, and says whose each is. `accounts.db` has the rest of an account, most of which its
+//! backup in the network has too. No account ever passes to a namesake: that takes `room recover`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use base::Identity;
+use client::{Code, Refusal};
+use rooms::{Account, AccountId};
+use users::User;
+
+use super::Accounts;
+use crate::asker::Asker;
+use crate::failure::Failure;
+use crate::host::Driver;
+
+impl Accounts {
+    /// Whether the log has gained something from elsewhere since this was last asked, and is trusted.
+    pub fn has_log_news(&mut self) -> bool {
+        let progress = self.host.users().progress();
+        progress.doubt.is_none() && self.merges.replace(progress.merges) != Some(progress.merges)
+    }
+
+    /// Until then the log may yet bring users, accounts and settings.
+    pub fn is_log_trusted(&self) -> bool {
+        self.merges.is_some()
+    }
+
+    pub fn follow_log(&mut self, driver: &mut Driver) -> Result<()> {
+        self.retire_orphans(driver)?;
+        let mut accounts = self.host.users().accounts();
+        accounts.retain(|(user, it)| self.by_user.get(&user.key) != Some(&it.id));
+        for (user, _) in &accounts {
+            if let Some(old) = self.by_user.get(&user.key).copied() {
+                self.retire(driver, old)?;
+                self.registry.remove_owner(old)?;
+            }
+        }
+        for (user, it) in accounts {
+            self.serve_account(driver, &user, it.id, Identity::from_seed(it.key.0))?;
+        }
+        Ok(())
+    }
+
+    /// Puts in the log the keys that it lacks, as it does all after an upgrade.
+    pub fn inherit_accounts(&mut self, driver: &Driver) -> Result<(), Failure> {
+        let (users, mut found) = (self.host.users().by_key(), Vec::new());
+        for (id, owner) in self.registry.owners()? {
+            let Some((id, user)) = id.zip(users.get(&owner.key)) else { continue };
+            if self.host.users().has_account(user, id) {
+                continue;
+            }
+            let served = driver.account(id).map(|it| it.key.clone());
+            match served.or(self.retired(driver, id, &owner.name)?.map(|(_, it)| it.key)) {
+                Some(key) => found.push((user.clone(), key)),
+                None if self.registry.0.damage().is_empty() => {}
+                None => _ = self.unserved.insert(owner.key),
+            }
+        }
+        self.host.users().inherit_accounts(&found).inspect_err(|_| {
+            // They must not get new ones meanwhile.
+            let keys = found.iter().map(|(user, _)| user.key.clone());
+            self.unserved.extend(keys.filter(|it| !self.by_user.contains_key(it)));
+        })?;
+        Ok(())
+    }
+
+    pub fn inherit_links(&mut self) -> Result<(), Failure> {
+        self.host.users().inherit_links(self.registry.former_links()?)?;
+        Ok(self.registry.forget_links()?)
+    }
+
+    /// One that `accounts.db` lacks begins with only its key, and reads its backup.
+    fn serve_account(
+        &mut self,
+        driver: &mut Driver,
+        user: &Arc<User>,
+        id: AccountId,
+        key: Identity,
+    ) -> Result<()> {
+        let name = self.registry.owner_of(id)?.map_or_else(|| user.name.clone(), |it| it.name);
+        let is_added = match self.retired(driver, id, &name)? {
+            _ if driver.account(id).is_some() => self.user_name(id).is_empty(),
+            Some((export, account)) => {
+                self.registry.reinstate(&name, &export)?;
+                driver.add_account(account).is_ok()
+            }
+            None => driver.add_account(Account::of_key(key, user.name.clone())).is_ok(),
+        };
+        if !is_added {
+            self.registry.0.note_damage(format!("the account of the user {}", user.name));
+            self.unserved.insert(user.key.clone());
+            self.locals.ring(&user.key);
+            return Ok(());
+        }
+        self.unserved.remove(&user.key);
+        self.adopt(id, user)
+    }
+
+    /// With its export, from among those of the user with this `name`.
+    fn retired(
+        &self,
+        driver: &Driver,
+        id: AccountId,
+        name: &str,
+    ) -> Result<Option<(String, Account)>> {
+        let import = |export: String| {
+            let account = Account::import(&export, driver.network());
+            let note = |_: &_| self.registry.0.note_damage("the table retired".into());
+            Some((export, account.inspect_err(note).ok()?))
+        };
+        Ok(self.registry.retired(name)?.into_iter().filter_map(import).find(|it| it.1.id() == id))
+    }
+
+    /// The one that `user` has, or else a new one.
+    pub fn account_of(
+        &mut self,
+        driver: &mut Driver,
+        user: &Arc<User>,
+    ) -> Result<AccountId, Failure> {
+        if let Some(account) = self.by_user.get(&user.key) {
+            return Ok(*account);
+        }
+        if self.unserved.contains(&user.key) {
+            let problem = "this node's copy of your account is damaged; tell its operator";
+            return Err(Refusal::new(Code::Unavailable, problem).into());
+        }
+        // The log may have come to be trusted just now.
+        if self.merges.is_none() {
+            let doubt = self.host.users().progress().doubt.unwrap_or(users::Doubt::Unread);
+            return Err(Refusal::from(doubt).into());
+        }
+        let key = Identity::from_seed(self.host.random());
+        self.host.users().add_account(user, &key)?;
+        let account = driver.add_account(Account::new(key, user.name.clone()))?;
+        Ok(self.adopt(account, user).map(|()| account)?)
+    }
+
+    /// Gives the asker this account in place of the one that they have.
+    pub fn replace(
+        &mut self,
+        driver: &mut Driver,
+        asker: &Asker,
+        account: Account,
+    ) -> Result<(), Failure> {
+        let (id, key) = (account.id(), account.key.clone());
+        driver.add_account(account)?;
+        let noted = self.host.users().import_account(&asker.user, &key);
+        noted.inspect_err(|_| driver.drop_account(id))?;
+        self.retire(driver, asker.account)?;
+        self.registry.remove_owner(asker.account)?;
+        Ok(self.adopt(id, &asker.user)?)
+    }
+
+    /// The exports of the accounts that users of this `name` have had, the latest first.
+    pub fn recover(&mut self, driver: &mut Driver, name: &str) -> Result<Vec<String>> {
+        self.retire_orphans(driver)?;
+        let (retired, network) = (self.registry.retired(name)?, driver.network());
+        let kept = retired.iter().filter_map(|it| Account::import(it, network).ok());
+        let mut known = BTreeSet::from_iter(kept.map(|it| it.id()));
+        known.extend(self.owners.iter().filter(|(_, (_, user))| user.is_some()).map(|it| it.0));
+        // Those that the file lacks are newer than it.
+        let others =
+            self.host.users().accounts_of(name).into_iter().filter(|it| known.insert(it.id));
+        let export = |it: users::Account| {
+            Account::of_key(Identity::from_seed(it.key.0), name.into()).export(network)
+        };
+        Ok(others.map(export).chain(retired.iter().cloned()).collect())
+    }
+
+    /// Moves the admin's account to their present name.
+    pub(super) fn follow_admin(&self, driver: &Driver) -> Result<()> {
+        if !self.registry.knows_admin()?
+            && let Some(former) = self.former_admin(driver)?
+        {
+            self.registry.follow_admin(&former)?;
+        }
+        self.registry.follow_admin(&self.host.users().admin_name())
+    }
+
+    /// The name of the one account that was served until now, is filed under a name, and has no user. Users of
+    /// early releases are filed so too. So it has the admin's usual name, or no user can have gone.
+    fn former_admin(&self, driver: &Driver) -> Result<Option<String>> {
+        let (users, present) = (self.host.users(), self.host.users().by_key());
+        let mut owners = self.registry.owners()?;
+        owners.retain(|(id, it)| {
+            let is_served = id.is_some_and(|id| driver.account(id).is_some());
+            is_served && it.key == it.name && !present.contains_key(&it.key)
+        });
+        let has_all_users = users.progress().suspension().is_none() && !users.has_revoked();
+        let only = owners.pop().filter(|_| owners.is_empty()).map(|(_, it)| it.key);
+        Ok(only.filter(|name| has_all_users || *name == users::Config::default().admin_name))
+    }
+}

@@ -1,0 +1,292 @@
+//! A call's way through the engine, and what it waits for on that.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow::{Break, Continue};
+
+use client::Refusal;
+use rooms::{AccountId, Action, Done, Error, Request, RoomId};
+use serde_json::{Value, json};
+
+use super::steps::Step;
+use super::{Engine, Errand};
+use crate::asker::Asker;
+use crate::call::Call;
+use crate::edits::outlived_edit;
+use crate::failure::Failure;
+use crate::reply::Reply;
+use crate::unread::Asked;
+use crate::view::View;
+
+/// What waits while a room is busy.
+pub enum Held {
+    Call(Errand),
+    /// The driver's.
+    Answer(u64, Result<Done, Error<Refusal>>),
+}
+
+/// A call that waits for the driver.
+pub struct Pending {
+    asker: Asker,
+    call: Call,
+    room: Option<RoomId>,
+    /// It waits for a read, and then begins again with that.
+    awaits: Option<Read>,
+    /// The last that it has waited for.
+    read: Option<Read>,
+    /// It has joined, and waits for a read of what the room had by then.
+    has_joined: bool,
+    asked: Asked,
+    reply: Reply,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Read {
+    /// For what the call has named, and the node [lacks](Failure::Missing).
+    Missing,
+    /// Of a room that the node follows, before a join. All that comes after it is news, which no clock could tell.
+    Look(RoomId),
+}
+
+impl Pending {
+    /// The room that it has looked at, if it is a join of this account's, and when.
+    pub fn look_of(&self, account: AccountId) -> Option<(RoomId, Asked)> {
+        let Some(Read::Look(room)) = self.read else { return None };
+        (self.asker.account == account).then_some((room, self.asked))
+    }
+}
+
+impl Engine {
+    pub(super) fn dispatch(
+        &mut self,
+        Errand { user, call, reply }: Errand,
+        has_waited: bool,
+    ) -> anyhow::Result<()> {
+        if reply.is_closed() {
+            return Ok(());
+        }
+        match self.begin(user, &call) {
+            Ok(Continue(asker)) => {
+                let rooms = awaited_reviews(self.view(&asker), &call);
+                if has_waited || rooms.is_empty() {
+                    return self.attempt(asker, call, reply, None);
+                }
+                self.held.push((rooms, Held::Call(Errand { user: Some(asker.user), call, reply })));
+                Ok(())
+            }
+            Ok(Break(value)) => self.answer(reply, Ok(value)),
+            Err(failure) => self.answer(reply, Err(failure)),
+        }
+    }
+
+    fn attempt(
+        &mut self,
+        asker: Asker,
+        call: Call,
+        reply: Reply,
+        mut read: Option<Read>,
+    ) -> anyhow::Result<()> {
+        let step = match read
+            .is_none()
+            .then(|| self.notifier.read_before(self.view(&asker), &call))
+            .flatten()
+        {
+            Some(request) => Ok(Step::Read(request)),
+            None => self.step(&asker, call.clone()),
+        };
+        let (request, awaits) = match step {
+            Ok(Step::Read(request)) => (request, Some(Read::Missing)),
+            Ok(Step::Ask(request)) => {
+                match self.model.driver.shared_room(asker.account, &request) {
+                    Some(room) if read != Some(Read::Look(room.id())) => {
+                        (Request::Look(room), Some(Read::Look(room.id())))
+                    }
+                    Some(_) => (request, None),
+                    None => {
+                        // A look that finds the node's members removed has lacked the room's key.
+                        read.take_if(|it| matches!(it, Read::Look(_)));
+                        (request, None)
+                    }
+                }
+            }
+            Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
+            Ok(Step::Search(plan)) => {
+                self.searches.add(asker, plan, reply, self.model.clock().instant());
+                return Ok(());
+            }
+            Err(Failure::Missing(request, _)) if read.is_none() => (*request, Some(Read::Missing)),
+            Err(failure) => return self.answer(reply, Err(failure)),
+        };
+        // A public message leaves before the read that it takes could be refused.
+        if let Request::In(room, Action::Send { .. }) = request
+            && self
+                .model
+                .driver
+                .room(asker.account, room)
+                .is_ok_and(|it| it.address.kind.is_public())
+            && let Err(refusal) = asker.may_read()
+        {
+            return self.answer(reply, Err(refusal.into()));
+        }
+        // A node that is cut off would otherwise take a read's whole deadline to refuse each message.
+        if let Request::In(room, Action::Send { .. }) = request
+            && self.model.uplink.hold_up(room).is_some()
+            && self.model.driver.room(asker.account, room).is_ok()
+            && let Some(refusal) = self.model.driver.probe(asker.account, room)
+        {
+            return self.answer(reply, Err(refusal.into()));
+        }
+        let room = match request {
+            Request::In(room, _) => Some(room),
+            Request::Look(address) => Some(address.id()),
+            _ => None,
+        };
+        let asked = Asked {
+            time: self.model.clock().wall(),
+            number: self.model.messages.timeline.number(),
+        };
+        let has_joined = false;
+        self.request(
+            request,
+            Pending { asker, call, room, awaits, read, has_joined, asked, reply },
+        );
+        Ok(())
+    }
+
+    fn request(&mut self, request: Request, pending: Pending) -> u64 {
+        let number = self.model.request(pending.asker.account, request);
+        self.pending.insert(number, pending);
+        number
+    }
+
+    /// Takes the driver's answer.
+    pub(super) fn conclude(
+        &mut self,
+        number: u64,
+        done: Result<Done, Error<Refusal>>,
+    ) -> anyhow::Result<()> {
+        let Pending { asker, call, room, awaits, has_joined, .. } = &self.pending[&number];
+        let is_read = *has_joined
+            || matches!(
+                call,
+                Call::Messages(_)
+                    | Call::Refresh { .. }
+                    | Call::Download { .. }
+                    | Call::Preview { .. }
+            );
+        let shows_room = done
+            .as_ref()
+            .is_ok_and(|it| is_read || awaits.is_some() || matches!(it, Done::Sent(_)));
+        let is_subscription = matches!(call, Call::Subscribe(_));
+        let mut rooms = BTreeSet::from_iter(room.filter(|_| shows_room));
+        if is_subscription && shows_room {
+            rooms.extend(self.view(asker).rooms());
+        }
+        let may_be_early = is_subscription || matches!(done, Ok(Done::Sent(_)));
+        for &room in &rooms {
+            if !(self.model.messages.is_busy(room)
+                || may_be_early && self.model.driver.is_catching_up(room))
+            {
+                self.place(room)?;
+            }
+        }
+        rooms.retain(|room| self.model.messages.is_busy(*room));
+        if !rooms.is_empty() {
+            self.held.push((rooms, Held::Answer(number, done)));
+            return Ok(());
+        }
+        let pending = self.pending.remove(&number).expect("it was asked");
+        let Pending { asker: Asker { account, .. }, room, asked, .. } = pending;
+        if let Some(room) = room.filter(|_| pending.has_joined) {
+            self.unread.end_entry(&self.model, account, room, number);
+            return self.answer(pending.reply, Ok(json!({ "room": room })));
+        }
+        // A lasting refusal would say that nothing was published before its user was revoked.
+        let done = self.model.driver.account(account).ok_or(Error::Unconfirmed).and(done);
+        if done.is_ok() && pending.awaits.is_some() {
+            return self.attempt(pending.asker, pending.call, pending.reply, pending.awaits);
+        }
+        if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
+            && let Some(edit) = outlived_edit(&self.model.messages.timeline, room, *id)?
+        {
+            self.request(Request::In(room, edit), pending);
+            return Ok(());
+        }
+        if let Ok(Done::Joined(room)) = done
+            && self.unread.on_join(
+                &mut self.model,
+                account,
+                room,
+                asked,
+                pending.read == Some(Read::Look(room)),
+            )?
+        {
+            let pending = Pending { room: Some(room), has_joined: true, ..pending };
+            let read = self.request(Request::In(room, Action::Refresh), pending);
+            self.unread.begin_entry(account, room, read);
+            return Ok(());
+        }
+        let Pending { asker, call, reply, .. } = pending;
+        let result = done.map_err(Failure::from).and_then(|done| {
+            Ok(match (done, call, room) {
+                (_, Call::Messages(query), Some(room)) => {
+                    self.timed(&asker, |view, _| view.page(room, &query))?
+                }
+                (_, Call::Download { message, piece, .. }, Some(room)) => {
+                    json!(self.view(&asker).find_piece(room, &message, Some(piece))?.to_string())
+                }
+                (_, Call::Preview { message, .. }, Some(room)) => {
+                    json!(self.view(&asker).find_piece(room, &message, None)?.to_string())
+                }
+                (Done::Sent(id), _, Some(room)) => {
+                    let placed = self.model.messages.place_alone(room, id)?;
+                    self.unread.correct_marks(&mut self.model, room, placed)?;
+                    json!(self.view(&asker).posted(room, id)?)
+                }
+                (Done::Joined(room), ..) => json!({ "room": room }),
+                (Done::Link(link), ..) => json!({ "link": link.to_string() }),
+                _ => json!({}),
+            })
+        });
+        self.answer(reply, result)
+    }
+
+    pub(super) fn answer(
+        &mut self,
+        reply: Reply,
+        result: Result<Value, Failure>,
+    ) -> anyhow::Result<()> {
+        let result = match result {
+            Ok(value) => Ok(value),
+            Err(Failure::Refused(refusal) | Failure::Missing(_, refusal)) => Err(refusal),
+            Err(Failure::Disk(error)) => return Err(error),
+        };
+        self.answers.push((reply, result));
+        Ok(())
+    }
+
+    /// The room is no longer busy.
+    pub(super) fn release(&mut self, room: RoomId) -> anyhow::Result<()> {
+        let free = self.held.extract_if(.., |(rooms, _)| rooms.remove(&room) && rooms.is_empty());
+        Vec::from_iter(free).into_iter().try_for_each(|(_, held)| match held {
+            Held::Call(errand) => self.dispatch(errand, true),
+            Held::Answer(number, done) => self.conclude(number, done),
+        })
+    }
+}
+
+/// The rooms whose reviews `call` must wait for. One that begins later is of a change that came
+/// after the call, and to wait for those too could last for ever.
+fn awaited_reviews(view: View, call: &Call) -> BTreeSet<RoomId> {
+    let name = match call {
+        Call::Me {} | Call::Updates { .. } | Call::LiveUpdates { .. } => None,
+        Call::Search(search) => search.room.as_ref(),
+        Call::Messages(query) => Some(&query.room),
+        Call::MarkRead { room, .. } => Some(room),
+        _ => return BTreeSet::new(),
+    };
+    let is_shown = |room: &RoomId| {
+        view.driver.room(view.asker.account, *room).is_ok()
+            && name.is_none_or(|it| view.find_room(it).ok() == Some(*room))
+    };
+    view.timeline.unreviewed.iter().copied().filter(is_shown).collect()
+}

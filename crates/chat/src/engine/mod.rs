@@ -1,0 +1,236 @@
+//! Joins the parts, and decides whose turn it is.
+//!
+//! Each round takes some of what has come, carries out what the driver then asks, commits, and only then
+//! answers. After an error the engine is dropped, and another is opened from the disk.
+//!
+//! | module | job |
+//! |---|---|
+//! | `work`, `turns` | what waits, and whose turn it is |
+//! | `dispatch`, `steps` | a call's way through the engine, and the part that it goes to |
+//! | `outputs` | the part that each of the driver's outputs goes to |
+
+mod dispatch;
+mod outputs;
+mod steps;
+mod turns;
+mod work;
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Instant;
+use client::Refusal;
+use parking_lot::Mutex;
+use push::Notifications;
+use rooms::{RoomId, Subject};
+use serde_json::Value;
+use tokio::sync::oneshot;
+use users::{Lease, User, Users};
+
+use crate::accounts::Locals;
+use crate::asker::Asker;
+use crate::call::Call;
+use crate::damage::Faults;
+use crate::edits::Edits;
+use crate::failure::Failure;
+use crate::host::Host;
+use crate::model::{Files, Model};
+use crate::notifications::Notifier;
+use crate::reply::{Answer, Reply};
+use crate::search::Searches;
+use crate::shares::Shares;
+use crate::unread::Unread;
+use crate::updates::News;
+use crate::view::View;
+use dispatch::{Held, Pending};
+use turns::Turns;
+use work::{Party, Work};
+
+/// How often revocations, blocks and the driver's timers are looked at.
+const TICK: Duration = Duration::from_millis(500);
+
+/// What outlasts an engine.
+#[derive(Clone)]
+pub struct Setup {
+    pub(crate) files: Files,
+    pub(crate) notifications: Notifications,
+    pub(crate) locals: Arc<Locals>,
+    pub(crate) faults: Arc<Mutex<Faults>>,
+}
+
+impl Setup {
+    pub fn new(home: &Path, data: &Path, users: &Users, notifications: Notifications) -> Self {
+        let files = Files::new(home, data);
+        let locals = Locals::new(files.registry.exists() || users.progress().has_accounts).into();
+        Self { files, notifications, locals, faults: Arc::default() }
+    }
+}
+
+/// A call on its way to the engine. Only a sign-up has no user.
+pub struct Errand {
+    user: Option<Arc<User>>,
+    call: Call,
+    reply: Reply,
+}
+
+impl Errand {
+    /// The call's `memory` is held until it is answered. It is dropped unanswered if the engine fails.
+    pub fn new(
+        user: Option<Arc<User>>,
+        call: Call,
+        memory: Option<Arc<Lease>>,
+    ) -> (Self, oneshot::Receiver<Answer>) {
+        let (reply, answer) = Reply::new(user.clone(), &call, memory);
+        (Self { user, call, reply }, answer)
+    }
+
+    pub(crate) fn refuse(self, refusal: Refusal) {
+        self.reply.send(Err(refusal));
+    }
+}
+
+pub struct Engine {
+    /// They end before the timeline closes its file.
+    searches: Searches,
+    model: Model,
+    unread: Unread,
+    news: News,
+    notifier: Notifier,
+    edits: Edits,
+    faults: Arc<Mutex<Faults>>,
+
+    turns: Turns<Party, Work>,
+    shares: Shares,
+    next_tick: Instant,
+    /// The calls that the driver has yet to answer.
+    pending: HashMap<u64, Pending>,
+    /// Each with the busy rooms that it still waits for.
+    held: Vec<(BTreeSet<RoomId>, Held)>,
+    /// They wait for the commit.
+    answers: Vec<(Reply, Result<Value, Refusal>)>,
+}
+
+impl Engine {
+    pub fn open(host: Rc<dyn Host>, membership: mesh::Membership, setup: &Setup) -> Result<Self> {
+        let Setup { files, notifications, locals, faults } = setup.clone();
+        let damaged = faults.lock().rooms.clone();
+        let mut model = Model::open(host, membership, &files, locals, damaged)?;
+        let mut unread = Unread::default();
+        for account in Vec::from_iter(model.accounts.ids()) {
+            unread.arrive_in_all(&mut model, account)?;
+        }
+        model.accounts.load_aliases(&model.driver, &model.messages.timeline)?;
+        Ok(Self {
+            searches: Searches::new(),
+            notifier: Notifier::open(&mut model, notifications)?,
+            model,
+            unread,
+            news: News::default(),
+            edits: Edits::default(),
+            faults,
+            turns: Turns::new(),
+            shares: Shares::default(),
+            next_tick: Instant::default(),
+            pending: HashMap::new(),
+            held: Vec::new(),
+            answers: Vec::new(),
+        })
+    }
+
+    /// Must run after anything has been taken, and at the [next time](Self::next_round).
+    pub fn round(&mut self) -> Result<()> {
+        for (reply, found) in self.searches.take_answers(&self.model)? {
+            self.answer(reply, found)?;
+        }
+        self.follow_log()?;
+        let now = self.model.clock().instant();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick()?;
+        }
+        self.drain()?;
+        self.work_a_round()?;
+        self.commit()?;
+        self.searches.start(&self.model, |room, time| {
+            self.turns.has_work_from_before(&Party::Mail(Subject::Room(room)), time)
+        })?;
+        self.notifier.notify(&mut self.model)
+    }
+
+    /// It may have passed.
+    pub fn next_round(&self) -> Instant {
+        if self.has_work() || self.searches.has_ended() {
+            return Instant::default();
+        }
+        self.notifier.next_time().map_or(self.next_tick, |it| it.min(self.next_tick))
+    }
+
+    /// Returns when a search or a notification that runs beside the engine needs a round.
+    pub async fn await_threads(&mut self) {
+        tokio::select! {
+            () = self.searches.wait() => {}
+            () = self.notifier.wait() => {}
+        }
+    }
+
+    fn view<'a>(&'a self, asker: &'a Asker) -> View<'a> {
+        View::new(&self.model, asker)
+    }
+
+    /// Takes in what the users' log has gained from elsewhere, once it is trusted.
+    fn follow_log(&mut self) -> Result<()> {
+        let (model, notifier) = (&mut self.model, &mut self.notifier);
+        let is_first = !model.accounts.is_log_trusted();
+        if !model.accounts.has_log_news() {
+            return Ok(());
+        }
+        if is_first {
+            do_without(model.accounts.inherit_accounts(&model.driver))?;
+            do_without(model.accounts.inherit_links())?;
+            do_without(Notifier::inherit_subscriptions(model))?;
+        }
+        model.accounts.follow_log(&mut model.driver)?;
+        notifier.follow_subscriptions(model)
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        let Model { host, driver, accounts, messages, uplink, .. } = &mut self.model;
+        self.faults.lock().report(&accounts.registry, &messages.timeline);
+        messages.tick(driver)?;
+        self.faults.lock().lacks_copy = messages.lacks_copy();
+        uplink.ask_for_membership();
+        accounts.retire_orphans(driver)?;
+        let sessions::Blocked { accounts, messages, origins: nodes, .. } =
+            (*host.blocked()).clone();
+        driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
+        self.edits.renew(&mut self.model)?;
+        self.notifier.tick(&self.model)
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        let model = &mut self.model;
+        model.commit()?;
+        model.uplink.release();
+        self.faults.lock().failure = None;
+        self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));
+        while let Some(room) = model.messages.timeline.news.pop_first() {
+            model.accounts.note_news(model.driver.joined(room));
+        }
+        let accounts = model.accounts.ring_bells();
+        accounts.into_iter().try_for_each(|it| self.notifier.wake_subscriptions(model, it))
+    }
+}
+
+/// Rooms do without what could not be put in the users' log, and the next start tries again.
+fn do_without(inherited: Result<(), Failure>) -> Result<()> {
+    match inherited {
+        Err(Failure::Disk(error)) => return Err(error),
+        Err(_) => tracing::warn!("the users' log lacks part of {}", users::ACCOUNTS_FILE),
+        Ok(()) => {}
+    }
+    Ok(())
+}

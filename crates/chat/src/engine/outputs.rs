@@ -1,0 +1,133 @@
+//! Carries what the driver asks to the parts that it concerns.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use base::Topic;
+use client::{Code, Refusal};
+use rooms::{AccountId, Entered, Output, RecordId, RoomId, Ticket};
+
+use super::Engine;
+use crate::model::Model;
+use crate::unread::make_up;
+
+impl Engine {
+    pub(super) fn drain(&mut self) -> Result<()> {
+        loop {
+            let Model { host, driver, uplink, .. } = &mut self.model;
+            let mut outputs = driver.poll(host.clock().now());
+            outputs.extend(uplink.changed.drain(..).map(Output::RoomChanged));
+            if outputs.is_empty() {
+                break;
+            }
+            outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+        }
+        let ready = self.model.messages.placeable(&self.model.driver);
+        ready.into_iter().try_for_each(|room| self.place(room))?;
+        self.unread.follow_backlogs(&mut self.model);
+        Ok(())
+    }
+
+    pub(super) fn place(&mut self, room: RoomId) -> Result<()> {
+        let placed = self.model.messages.place(room)?;
+        placed.map_or(Ok(()), |it| self.unread.correct_marks(&mut self.model, room, it))
+    }
+
+    fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
+        let model = &mut self.model;
+        match output {
+            Output::Publish { ticket, payer, topic, payload, keyed } => {
+                publish(model, ticket, payer, topic, &payload, keyed)?
+            }
+            Output::Read { ticket, topic, after, extent, until } => {
+                let (readers, span) = (model.readers(ticket), (after.as_deref(), until.as_deref()));
+                if let Err(refusal) = model.uplink.read(ticket, &readers, topic, span, extent) {
+                    model.driver.on_unpaid(ticket, refusal);
+                }
+            }
+            Output::Follow { ticket, topic, after } => {
+                if model.uplink.follow(ticket, &model.readers(ticket), topic, &after).is_err() {
+                    model.driver.on_stream_end(ticket);
+                }
+            }
+            Output::Unfollow(ticket) => model.uplink.unfollow(ticket),
+            Output::Save(row) if row.is_of_account => model.accounts.registry.save(row)?,
+            Output::Save(row) => model.messages.save(row)?,
+            Output::Retract { room, author, messages, until } => {
+                model.messages.timeline.retract(room, author, &messages, until)?
+            }
+            Output::Keep(room, message) => {
+                model.messages.keep(&mut model.driver, room, *message)?
+            }
+            Output::HasRead(room, entered) => self.on_read(room, entered)?,
+            Output::Review(room, scope) => model.messages.review(&mut model.driver, room, scope)?,
+            Output::List(ticket, room, scope) => self.list(ticket, room, scope, 0)?,
+            Output::Expire { room, before, except } => {
+                model.messages.timeline.expire(room, before, &except)?
+            }
+            Output::Forget(room) => model.messages.timeline.forget(room)?,
+            Output::RoomChanged(room) => {
+                model.messages.note_room_change(room);
+                let accounts = Vec::from_iter(model.driver.joined(room));
+                accounts.into_iter().try_for_each(|account| make_up(model, account, room))?;
+            }
+            Output::AccountChanged(account) => self.on_account_change(account)?,
+            Output::Answer(call, _) if self.edits.end_renewal(call) => {}
+            Output::Answer(call, result) => self.conclude(call, result)?,
+        }
+        Ok(())
+    }
+
+    /// The node has read the room to its end.
+    fn on_read(&mut self, room: RoomId, entered: Option<Entered>) -> Result<()> {
+        self.edits.watch(room);
+        let history = self.unread.end_history(&mut self.model, room, entered)?;
+        for &(account, end) in &history.ends {
+            self.notifier.lower_floor(&self.model, account, room, end)?;
+        }
+        self.place(room)?;
+        self.unread.arrive_after(&mut self.model, room, history)
+    }
+
+    fn on_account_change(&mut self, account: AccountId) -> Result<()> {
+        let Self { model, unread, notifier, pending, .. } = self;
+        unread.counts.forget(account);
+        model.messages.note_account_change(account);
+        model.accounts.note_news([account]);
+        model.accounts.follow_names(&model.driver, &model.messages.timeline, account)?;
+        // Before a join is answered, or a message that follows it could lie below its floor.
+        notifier.set_floors(model, account)?;
+        unread.hand_over_requests(model, account)?;
+        unread.arrive_in_all(model, account)?;
+        for (room, asked) in
+            BTreeSet::from_iter(pending.values().filter_map(|it| it.look_of(account)))
+        {
+            if let Some(end) = unread.arrive_at_look(model, account, room, asked)? {
+                notifier.notify_from(model, account, room, asked.number, end)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A message that is `keyed` keeps the time of its first try.
+fn publish(
+    Model { driver, accounts, messages, uplink, .. }: &mut Model,
+    ticket: Ticket,
+    payer: AccountId,
+    topic: Topic,
+    payload: &[u8],
+    keyed: Option<RecordId>,
+) -> Result<()> {
+    let (timeline, keyed) = (&mut messages.timeline, ticket.room().zip(keyed));
+    let first_try = keyed.map_or(Ok(None), |(room, id)| timeline.first_try(room, id))?;
+    let is_stored = keyed.map_or(Ok(None), |(room, id)| timeline.post(room, id))?.is_some();
+    let gone = || Refusal::new(Code::Unauthorized, "the account's user has been revoked");
+    let publish = |payer| uplink.publish(ticket, payer, topic, payload, first_try, is_stored);
+    match (accounts.user(payer).ok_or_else(gone).and_then(publish), keyed, first_try) {
+        (Ok(at), Some((room, id)), None) => timeline.note_try(room, id, at)?,
+        (Ok(_), ..) => {}
+        (Err(refusal), ..) => driver.on_published(ticket, Err(refusal)),
+    }
+    Ok(())
+}

@@ -1,0 +1,320 @@
+//! Which part each call goes to.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Code, Refusal, invalid};
+use rooms::record::{About, Content};
+use rooms::{Account, AccountId, Action, Kind, Request};
+use serde_json::{Value, json};
+use users::{Device, User};
+
+use super::Engine;
+use crate::answer;
+use crate::asker::Asker;
+use crate::call::Call;
+use crate::failure::Failure;
+use crate::search::Plan;
+use crate::unread::Counts;
+use crate::view::View;
+
+const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+pub enum Step {
+    Answer(Value),
+    Ask(Request),
+    /// The call begins again after this.
+    Read(Request),
+    Search(Plan),
+}
+
+impl Engine {
+    /// Runs a read that can take long, if the account has time left for it.
+    pub(super) fn timed<T: serde::Serialize>(
+        &mut self,
+        asker: &Asker,
+        read: impl FnOnce(View, &mut Counts) -> Result<T, Failure>,
+    ) -> Result<Value, Failure> {
+        let start = self.model.clock().instant();
+        self.shares.check(asker.account, start)?;
+        let result = read(View::new(&self.model, asker), &mut self.unread.counts);
+        self.shares.charge(asker.account, start, self.model.clock().since(start));
+        result.map(|it| json!(it))
+    }
+
+    /// Finds who asks, unless the call needs no account and is answered.
+    pub(super) fn begin(
+        &mut self,
+        user: Option<Arc<User>>,
+        call: &Call,
+    ) -> Result<ControlFlow<Value, Asker>, Failure> {
+        user.iter().try_for_each(|user| user.check())?;
+        self.follow_log()?;
+        if let Some(value) = self.administer(user.as_deref(), call)? {
+            return Ok(Break(value));
+        }
+        let user = user.expect("only a sign-up has none");
+        if let Call::NoteAttempt(attempt) = call {
+            let is_latest = self.model.accounts.registry.note_attempt(&user.key, *attempt)?;
+            let overtaken = || invalid("a later try of that call has overtaken this one").into();
+            return is_latest.then(|| Break(json!({}))).ok_or_else(overtaken);
+        }
+        let account = self.model.accounts.account_of(&mut self.model.driver, &user)?;
+        if self.model.host.blocked().accounts.contains(&account) && !matches!(call, Call::Export {})
+        {
+            return Err(Refusal::new(
+                Code::Forbidden,
+                "this node's operator has blocked your account",
+            )
+            .into());
+        }
+        Ok(Continue(Asker { user, account }))
+    }
+
+    /// Answers the calls that need no account.
+    fn administer(&mut self, user: Option<&User>, call: &Call) -> Result<Option<Value>, Failure> {
+        let is_admin = user.is_some_and(|it| it.is_admin);
+        let now = self.model.clock().wall();
+        match call {
+            Call::SignUp { .. } => {}
+            Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
+                return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
+            }
+            Call::SignUpLink { uses, expires_in } => {
+                let (admin, expires) =
+                    (user.expect("it is the admin"), now + expires_in.unwrap_or(SIGN_UP_LIFE));
+                let code = self.model.host.users().add_link(admin, uses.unwrap_or(1), expires)?;
+                return Ok(Some(json!({ "code": code, "expires_at": answer::time(expires) })));
+            }
+            Call::CloseSignUps {} => self.model.host.users().close_links(),
+            Call::Recover { user } => {
+                return Ok(Some(
+                    json!({ "accounts": self.model.accounts.recover(&mut self.model.driver, user)? }),
+                ));
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(json!({})))
+    }
+
+    pub(super) fn step(&mut self, asker: &Asker, call: Call) -> Result<Step, Failure> {
+        let (me, view) = (asker.account, View::new(&self.model, asker));
+        let answer = |value| Ok(Step::Answer(value));
+        let in_room =
+            |room: &str, action| Ok(Step::Ask(Request::In(view.find_room(room)?, action)));
+        let to = |room: &str, who: &str, action: &dyn Fn(AccountId) -> Action| {
+            in_room(room, action(view.find_account(who)?))
+        };
+        // One who was removed must not learn which messages the node has had since.
+        let open = |name: &str| Ok::<_, Failure>(view.driver.room(me, view.find_room(name)?)?.id);
+        let invitation = |name: &str| view.find_invitation(name);
+        match call {
+            Call::Me {} => {
+                return answer(
+                    self.timed(
+                        asker,
+                        |view, counts| Ok(view.me(|room| counts.count(view, room))?),
+                    )?,
+                );
+            }
+            Call::Updates { after, .. } => {
+                return answer(json!(self.news.updates(
+                    &mut self.model,
+                    &mut self.unread.counts,
+                    asker,
+                    after,
+                    None
+                )?));
+            }
+            Call::LiveUpdates { after, login, unfinished } => {
+                return answer(json!(self.news.updates(
+                    &mut self.model,
+                    &mut self.unread.counts,
+                    asker,
+                    Some(after),
+                    Some((&login, unfinished))
+                )?));
+            }
+            Call::Members { room, after } => {
+                return answer(json!(view.members(view.find_room(&room)?, after)?));
+            }
+            Call::Messages(query) if query.partial => {
+                let room = view.find_room(&query.room)?;
+                return answer(self.timed(asker, |view, _| view.page(room, &query))?);
+            }
+            Call::Search(search) => return Ok(Step::Search(self.searches.plan(view, &search)?)),
+            Call::MarkRead { room, message } => {
+                let room = view.find_room(&room)?;
+                return answer(json!(self.unread.mark_read(
+                    &mut self.model,
+                    asker,
+                    room,
+                    message.as_deref()
+                )?));
+            }
+            Call::Locate { room, message } => {
+                return answer(json!(view.find_position(open(&room)?, &message)?));
+            }
+            Call::PushKey {} => {
+                return answer(json!({ "key": self.notifier.push_key(&self.model)? }));
+            }
+            Call::Subscribe(target) => {
+                return answer(self.notifier.subscribe(&mut self.model, asker, target)?);
+            }
+            Call::Subscriptions {} => return answer(json!(self.notifier.subscriptions(view))),
+            Call::Export {} => {
+                return answer(
+                    json!({ "account": self.model.accounts.export(view.driver, view.timeline, view.account()) }),
+                );
+            }
+            Call::AddDevice { name, read_only, rooms, expires_in } => {
+                let rooms = rooms.map(|names| view.find_rooms(&names)).transpose()?;
+                let expires = expires_in.map(|life| self.model.clock().wall() + life);
+                return answer(json!(Device { name, read_only, rooms, expires }));
+            }
+
+            Call::Create { kind: Some(Kind::Direct), .. } => {
+                return Err(invalid("a direct room is opened with `direct`").into());
+            }
+            Call::Create { name, kind, description } => {
+                let about =
+                    About { name, description: description.unwrap_or_default(), open: false };
+                return Ok(Step::Ask(Request::Create(kind.unwrap_or(Kind::Private), about)));
+            }
+            Call::Join { link } => {
+                // The chat page puts its own address in front.
+                let link = link.rsplit('=').next().unwrap_or_default();
+                return Ok(Step::Ask(Request::Join(link.parse().map_err(invalid)?)));
+            }
+            Call::Accept { invitation: name } => {
+                return Ok(Step::Ask(Request::Accept(invitation(&name)?)));
+            }
+            Call::Direct { who } => {
+                return Ok(Step::Ask(Request::Direct(view.find_account(&who)?)));
+            }
+
+            Call::Messages(query) => {
+                if let Some(name) = query.middle() {
+                    view.find_visible(open(&query.room)?, name)?;
+                }
+                return in_room(&query.room, Action::CatchUp);
+            }
+            Call::Send { room, text, key, reply_to: None } => {
+                return in_room(
+                    &room,
+                    Action::Send { content: Content::Text(text), key: key.map(Vec::from) },
+                );
+            }
+            Call::Send { room, text, key, reply_to: Some(to) } => {
+                let content = view.reply(open(&room)?, &to, text)?;
+                return in_room(&room, Action::Send { content, key: key.map(Vec::from) });
+            }
+            Call::Upload { room, .. } => return in_room(&room, Action::Typing),
+            Call::SendFile(it) => {
+                let answers = it.reply_to.as_ref().map(|to| view.answered(open(&it.room)?, to));
+                return in_room(&it.room, it.action(answers.transpose()?)?);
+            }
+            Call::Download { room, message, .. } | Call::Preview { room, message } => {
+                view.find_visible(open(&room)?, &message)?;
+                return in_room(&room, Action::CatchUp);
+            }
+            Call::Edit { room, message, text } => {
+                return in_room(&room, view.edit(open(&room)?, &message, text)?);
+            }
+            Call::React { room, message, emoji } => {
+                return in_room(&room, view.react(open(&room)?, &message, &emoji, true)?);
+            }
+            Call::Unreact { room, message, emoji } => {
+                return in_room(&room, view.react(open(&room)?, &message, &emoji, false)?);
+            }
+            Call::Typing { room } => return in_room(&room, Action::Typing),
+            Call::Refresh { room } => return in_room(&room, Action::Refresh),
+            Call::Leave { room } => return in_room(&room, Action::Leave),
+            Call::Describe { room, name, description, open } => {
+                return in_room(&room, Action::Describe { name, description, open });
+            }
+            Call::Link { room } => return in_room(&room, Action::MakeLink),
+            Call::CloseLinks { room, undo } => return in_room(&room, Action::CloseLinks { undo }),
+            Call::Delete { room, message } => {
+                return in_room(&room, Action::Delete(view.find_message(open(&room)?, &message)?));
+            }
+            Call::Invite { room, who } => return to(&room, &who, &Action::Invite),
+            Call::SetRole { room, who, role } => {
+                return to(&room, &who, &|who| Action::SetRole(who, role));
+            }
+            Call::Remove { room, who, ban, purge, undo } => {
+                return to(&room, &who, &|who| Action::Remove { who, ban, purge, undo });
+            }
+            Call::Unban { room, who } => return to(&room, &who, &Action::Unban),
+            Call::Purge { room, who } => return to(&room, &who, &Action::Purge),
+
+            Call::Rename { name } => {
+                let until = view.timeline.next_position(view.account());
+                self.model.driver.rename(me, name, until)?
+            }
+            Call::Decline { invitation: name } => {
+                let invitation = invitation(&name)?;
+                self.model.driver.decline(me, invitation)?;
+            }
+            Call::Ignore { who } => {
+                let whom = view.find_account(&who)?;
+                self.model.driver.ignore(me, whom, true)?
+            }
+            Call::Unignore { who } => {
+                let whom = view.find_account(&who)?;
+                self.model.driver.ignore(me, whom, false)?
+            }
+            Call::Import { account } => return answer(self.import(asker, &account)?),
+            Call::Notify { room, level } => {
+                let room = view.find_room(&room)?;
+                self.notifier.set_level(&mut self.model, asker, room, level)?
+            }
+            Call::RemoveSubscription { id } => {
+                self.notifier.remove_subscription(&self.model, asker, &id)?
+            }
+            Call::Devices {}
+            | Call::AddWebhook { .. }
+            | Call::AddPush(_)
+            | Call::RevokeDevice { .. }
+            | Call::SignUpLink { .. }
+            | Call::CloseSignUps {}
+            | Call::SignUp { .. }
+            | Call::NoteAttempt(_)
+            | Call::Recover { .. } => unreachable!("it has been answered"),
+        }
+        answer(json!({}))
+    }
+
+    fn import(&mut self, asker: &Asker, text: &str) -> Result<Value, Failure> {
+        let Self { model, unread, .. } = self;
+        let account = Account::import(text, model.driver.network()).map_err(invalid)?;
+        let (id, marked) = (account.id(), Vec::from_iter(account.marks.keys().copied()));
+        let answer = account.is_undated().then(|| undated(&account));
+        let answer = answer.map_or(json!({}), |warning| json!({ "warning": warning }));
+        let view = View::new(model, asker);
+        if id == asker.account {
+            model.driver.merge_account(account)?;
+        } else if view.account().rooms.is_empty() {
+            view.check_caught_up()?;
+            model.accounts.replace(&mut model.driver, asker, account)?;
+            model.messages.timeline.note_import(id, model.host.clock().wall())?;
+            model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;
+        } else {
+            let problem = "you have another account, which is in rooms; import as a new user";
+            return Err(invalid(problem).into());
+        }
+        marked.into_iter().try_for_each(|room| unread.adopt_mark(model, id, room))?;
+        Ok(answer)
+    }
+}
+
+/// Nothing tells whether such an export or the backup is the later, so its user hears what it had.
+fn undated(Account { name, ignored, .. }: &Account) -> String {
+    let ignored = Vec::from_iter(ignored.iter().map(AccountId::to_string)).join(", ");
+    let ignored = if ignored.is_empty() { "nobody" } else { &ignored };
+    format!(
+        "Imported. This export has no dates, so the network's backup holds where the two differ. \
+        If the export is the later, set these again: it has the name “{name}”, and ignores {ignored}."
+    )
+}

@@ -1,0 +1,45 @@
+//! Why a call has no answer.
+
+use client::{Code, Refusal};
+use rooms::{Error, Request};
+
+/// A refusal ends one call, and a failure of the disk ends the engine.
+pub enum Failure {
+    Refused(Refusal),
+    /// The node lacks what was named. The refusal holds only once it has made this read.
+    Missing(Box<Request>, Refusal),
+    Disk(anyhow::Error),
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl From<Error<Refusal>> for Failure {
+    fn from(error: Error<Refusal>) -> Self {
+        use Error::*;
+        let code = match error {
+            Network(refusal) => return refusal.into(),
+            NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
+            NotMember | Closed | Banned | Role | Overruled | Void | NotAuthor | Uninvited => {
+                Code::Forbidden
+            }
+            AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
+                Code::Invalid
+            }
+            PublicLink | LinksUnordered => Code::Invalid,
+            TooLong => Code::TooLarge,
+            Busy => Code::Overloaded,
+            Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed => Code::Unavailable,
+        };
+        Refusal::new(code, error.to_string()).into()
+    }
+}

@@ -1,0 +1,174 @@
+//! The side that protocols see. It checks a call, and waits for the engine's thread or for the network.
+
+mod caller;
+mod files;
+mod locals;
+mod thread;
+mod uploads;
+mod window;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use base::Identity;
+use client::{Code, Refusal, invalid};
+use parking_lot::Mutex;
+use push::Notifications;
+use serde_json::{Value, json};
+use sessions::{DEADLINE, Service, too_late};
+use tokio::sync::{Semaphore, mpsc};
+use users::{Lease, Token, User, Users};
+
+pub use caller::Caller;
+
+use crate::attempt::Attempt;
+use crate::call::Call;
+use crate::engine::{Errand, Setup};
+use crate::names;
+use window::Window;
+
+/// A sign-up needs no token, so only this many are worked on at once.
+const MAX_SIGN_UPS: usize = 4;
+
+pub struct Chat {
+    pub service: Arc<Service>,
+    setup: Setup,
+    engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
+    sign_ups: Semaphore,
+    sign_up_key: [u8; 32],
+    files: uploads::Uploads,
+    uploads: Window,
+    downloads: Window,
+}
+
+impl Chat {
+    pub fn new(
+        service: Arc<Service>,
+        notifications: Notifications,
+        identity: &Identity,
+        home: &Path,
+        data: &Path,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            setup: Setup::new(home, data, &service.users, notifications),
+            service,
+            engine: Mutex::default(),
+            sign_ups: Semaphore::new(MAX_SIGN_UPS),
+            sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &identity.seed()[..]),
+            files: uploads::Uploads::default(),
+            uploads: Window::default(),
+            downloads: Window::default(),
+        })
+    }
+
+    pub fn fault(&self) -> Option<String> {
+        self.setup.faults.lock().warning()
+    }
+
+    /// Waits for the engine to close its databases, as the node stops.
+    pub fn close(&self) {
+        let Some((errands, thread)) = self.engine.lock().take() else { return };
+        drop(errands);
+        _ = thread.join();
+    }
+
+    /// Rooms must be read and renewed though none of their users is here.
+    pub fn resume(self: &Arc<Self>) {
+        if self.setup.files.registry.exists() {
+            self.errands();
+        }
+    }
+
+    /// The same for those that only the users' log has.
+    pub async fn await_accounts(self: Arc<Self>) {
+        _ = self.service.users.watch().wait_for(|it| it.has_accounts).await;
+        self.errands();
+    }
+
+    /// Makes a user with an account, for one who has the code of a sign-up link.
+    /// All tries of one call lead to the same token, so a retry finds the user whom an earlier one has made.
+    pub async fn sign_up(
+        self: &Arc<Self>,
+        code: String,
+        name: String,
+        attempt: Option<Attempt>,
+    ) -> Result<Value, Refusal> {
+        detached(self.clone().enrol(code, name, attempt)).await
+    }
+
+    async fn enrol(
+        self: Arc<Self>,
+        code: String,
+        name: String,
+        attempt: Option<Attempt>,
+    ) -> Result<Value, Refusal> {
+        let busy = |_| {
+            self.service.shed(Code::Overloaded, "too many people are signing up; retry shortly")
+        };
+        let _turn = self.sign_ups.try_acquire().map_err(busy)?;
+        if !rooms::record::is_name(&name) {
+            return Err(invalid(rooms::Error::<Refusal>::Name));
+        }
+        self.service.users.await_trust().await?;
+        // It may have links of an earlier release to put in the log.
+        if self.engine.lock().is_some() {
+            self.run_errand(None, Call::SignUp { code: code.clone(), name: name.clone() }, None)
+                .await?;
+        }
+        let token = attempt.map_or_else(Token::generate, |Attempt { call, .. }| {
+            let call = base::codec::encode(&(&code, &name, call));
+            Token(hex::encode(&blake3::keyed_hash(&self.sign_up_key, &call).as_bytes()[..24]))
+        });
+        let user = names::user_name(&name, &users::hash(users::hash(&token.0).0));
+        let is_new = self.service.sign_up(code, user, token.clone()).await?;
+        let user = self.service.authenticate(&token.0)?;
+        // The use is spent, so they get their token even if their account keeps the user's name.
+        if is_new
+            && let Err(refusal) =
+                self.run_errand(Some(user.clone()), Call::Rename { name }, None).await
+        {
+            tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
+        }
+        Ok(json!({ "user": user.name, "token": token }))
+    }
+
+    fn errands(self: &Arc<Self>) -> mpsc::UnboundedSender<Errand> {
+        self.engine
+            .lock()
+            .get_or_insert_with(|| thread::start(self.service.clone(), self.setup.clone()))
+            .0
+            .clone()
+    }
+
+    async fn run_errand(
+        self: &Arc<Self>,
+        user: Option<Arc<User>>,
+        call: Call,
+        memory: Option<Arc<Lease>>,
+    ) -> Result<Value, Refusal> {
+        let (errand, answer) = Errand::new(user, call, memory);
+        _ = self.errands().send(errand);
+        tokio::time::timeout(DEADLINE, answer)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or_else(too_late)?
+            .0
+    }
+
+    /// Runs `work` where waiting for the disk holds up no connection.
+    async fn with_users<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Users) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.service.with_users(work).await?
+    }
+}
+
+/// A client that leaves frees nothing until the network has done its `work`.
+async fn detached(
+    work: impl Future<Output = Result<Value, Refusal>> + Send + 'static,
+) -> Result<Value, Refusal> {
+    tokio::spawn(work).await.map_err(|_| too_late())?
+}

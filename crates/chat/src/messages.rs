@@ -1,0 +1,239 @@
+//! Keeps the rooms' messages as the driver judges them. It owns `rooms.db`.
+//!
+//! A removal or a backlog can concern millions of posts, so they are reviewed or placed in the room's turns.
+//! Until that is done the room is *busy*: it takes in nothing, and calls that would show it wait.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::Result;
+use base::Stamp;
+use chat_store::record_copy::RecordCopy;
+use chat_store::timeline::{Kept, Room, Timeline};
+use rooms::{AccountId, Message, RecordId, RoomId, Saved, Scope};
+
+use crate::host::Driver;
+use crate::wrapping;
+
+pub struct Messages {
+    /// It is written once more before the timeline closes its file.
+    record_copy: RecordCopy,
+    pub timeline: Timeline,
+    /// The rooms whose backlogs are being placed.
+    placing: BTreeSet<RoomId>,
+    /// The timeline's numbers at which these last changed, if they have since the start.
+    room_changes: HashMap<RoomId, u64>,
+    account_changes: HashMap<AccountId, u64>,
+    /// The time of this start, or the latest before it if the clock has gone back.
+    started: Stamp,
+}
+
+/// Messages have been given positions.
+pub struct Placed {
+    /// The earliest of their times.
+    pub sent_at: Stamp,
+    /// That of their room before.
+    pub end: u64,
+}
+
+impl Messages {
+    /// For the rooms of these `accounts`.
+    pub fn open(
+        mut timeline: Timeline,
+        record_copy: RecordCopy,
+        driver: &Driver,
+        accounts: impl Iterator<Item = AccountId>,
+        mut started: Stamp,
+    ) -> Result<Self> {
+        for (room, joined) in accounts.filter_map(|id| driver.account(id)).flat_map(|it| &it.rooms)
+        {
+            let latest = joined.at.0.max(timeline.room(*room).end);
+            started = started.max(Stamp(latest.saturating_add(1)));
+            timeline.check_listed(*room)?;
+            if timeline.is_new {
+                timeline.inherit(*room)?;
+            }
+        }
+        let (placing, room_changes, account_changes) = Default::default();
+        Ok(Self { record_copy, timeline, placing, room_changes, account_changes, started })
+    }
+
+    pub fn tick(&mut self, driver: &mut Driver) -> Result<()> {
+        driver.recall(self.record_copy.tend());
+        self.timeline.check_index()?;
+        self.timeline.must_sync |= !self.timeline.is_synced();
+        Ok(())
+    }
+
+    /// Whether the copy of rooms' records cannot be read or written.
+    pub fn lacks_copy(&self) -> bool {
+        self.record_copy.failure.is_some()
+    }
+
+    pub fn save(&mut self, row: Saved) -> Result<()> {
+        self.record_copy.on_save(&row.key);
+        self.timeline.database.save(row)
+    }
+
+    pub fn commit(&mut self) -> Result<()> {
+        self.timeline.commit()?;
+        self.record_copy.on_commit();
+        Ok(())
+    }
+
+    pub fn note_room_change(&mut self, room: RoomId) {
+        self.room_changes.insert(room, self.timeline.next_number());
+        self.timeline.news.insert(room);
+    }
+
+    pub fn note_account_change(&mut self, account: AccountId) {
+        self.account_changes.insert(account, self.timeline.next_number());
+    }
+
+    pub fn room_change(&self, room: RoomId) -> Option<u64> {
+        self.room_changes.get(&room).copied()
+    }
+
+    pub fn account_change(&self, account: AccountId) -> Option<u64> {
+        self.account_changes.get(&account).copied()
+    }
+
+    pub fn keep(&mut self, driver: &mut Driver, room: RoomId, message: Message) -> Result<()> {
+        let post = &message.post;
+        self.recall_deletion(driver, room, post.id, post.author, message.published)?;
+        let is_shown = driver.shows(room, message.origin, &post.byline());
+        let is_told = self.is_told(driver, room, &message, is_shown);
+        let edited = post.body.content.amendment().filter(|it| it.emoji.is_none());
+        self.erase_if_retracted(
+            driver,
+            room,
+            edited.map_or(post.id, |it| it.message),
+            post.author,
+        )?;
+        self.timeline.keep(room, message, is_shown, is_told).map(drop)
+    }
+
+    /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
+    /// one from a timeline that has lost it since, and the other may be from after they joined.
+    fn is_told(&self, driver: &Driver, room: RoomId, message: &Message, is_shown: bool) -> bool {
+        let joined = |id| Some(driver.account(id)?.rooms.get(&room)?.at);
+        driver.joined(room).filter_map(joined).any(|at| match is_shown {
+            true => at <= message.published + mesh::MAX_AHEAD,
+            false if !self.timeline.room(room).has_history => at < self.started,
+            false => at < self.started && message.sent_at <= self.started + mesh::MAX_AHEAD,
+        })
+    }
+
+    /// Judges those posts anew. Many leave the room busy.
+    pub fn review(&mut self, driver: &mut Driver, room: RoomId, scope: Scope) -> Result<()> {
+        if let Scope::Message(id) = scope
+            && let Some((author, published)) = self.timeline.last_copy(room, id)?
+        {
+            self.recall_deletion(driver, room, id, author, published)?;
+            driver.on_kept(room, id, author, published);
+            self.erase_if_retracted(driver, room, id, author)?;
+        }
+        self.timeline.review(room, scope, |origin, it| driver.shows(room, origin, it))
+    }
+
+    /// Does a small part of the room's review.
+    pub fn review_next(&mut self, driver: &Driver, room: RoomId) -> Result<()> {
+        if !driver.has_room(room) {
+            self.timeline.unreviewed.remove(&room);
+            return Ok(());
+        }
+        self.timeline.review_next(room, |origin, it| driver.shows(room, origin, it))
+    }
+
+    /// Tells the driver if the post's author has deleted it, by a record that a flood has put out of its memory.
+    fn recall_deletion(
+        &self,
+        driver: &mut Driver,
+        room: RoomId,
+        id: RecordId,
+        author: AccountId,
+        published: Stamp,
+    ) -> Result<()> {
+        if self.timeline.is_retracted(room, id, author)? {
+            driver.on_retracted(room, id, author, published);
+        }
+        Ok(())
+    }
+
+    /// Only its author's deletion is final. A moderator's can be undone, so that text stays until it expires.
+    fn erase_if_retracted(
+        &mut self,
+        driver: &Driver,
+        room: RoomId,
+        id: RecordId,
+        by: AccountId,
+    ) -> Result<()> {
+        if driver.is_retracted(room, id, by) {
+            self.timeline.erase_soon(room, id, by)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there may be more to erase.
+    pub fn erase_next(&mut self, driver: &Driver) -> Result<bool> {
+        let is_retracted = |room, id, author| driver.is_retracted(room, id, author);
+        self.timeline.erase_next(is_retracted, wrapping::blank)
+    }
+
+    /// Those that have messages to place. The topics of a room that has moved are read side by side, and must not
+    /// be shown so.
+    pub fn placeable(&self, driver: &Driver) -> Vec<RoomId> {
+        let unplaced = self.timeline.unplaced.iter().copied();
+        unplaced.filter(|it| !self.is_busy(*it) && !driver.is_catching_up(*it)).collect()
+    }
+
+    /// Places what has come, or a part of a large backlog, which leaves the room busy.
+    pub fn place(&mut self, room: RoomId) -> Result<Option<Placed>> {
+        let Room { end, has_history, .. } = self.timeline.room(room);
+        if !has_history || !self.timeline.unplaced.contains(&room) {
+            return Ok(None);
+        }
+        let sent_at = self.timeline.place(room)?;
+        self.placing.extend(self.timeline.unplaced.get(&room));
+        Ok(Some(Placed { sent_at, end }))
+    }
+
+    /// The next part of such a backlog.
+    pub fn place_next(&mut self, room: RoomId) -> Result<Option<Placed>> {
+        self.placing.remove(&room);
+        self.place(room)
+    }
+
+    /// Places a message that was sent here. The others stay behind it if the room is still catching up.
+    pub fn place_alone(&mut self, room: RoomId, id: RecordId) -> Result<Placed> {
+        let end = self.timeline.room(room).end;
+        Ok(Placed { sent_at: self.timeline.place_alone(room, id)?, end })
+    }
+
+    pub fn is_placing(&self, room: RoomId) -> bool {
+        self.placing.contains(&room)
+    }
+
+    /// Whether the timeline shows all that the room had at the start.
+    pub fn has_read(&self, driver: &Driver, room: RoomId) -> bool {
+        driver.has_read(room) && !self.is_placing(room)
+    }
+
+    pub fn busy_rooms(&self) -> impl Iterator<Item = RoomId> {
+        self.timeline.unreviewed.union(&self.placing).copied()
+    }
+
+    pub fn is_busy(&self, room: RoomId) -> bool {
+        self.timeline.unreviewed.contains(&room) || self.is_placing(room)
+    }
+
+    /// Whether the post is shown, and no review is about to hide it.
+    pub fn stays_shown(
+        &self,
+        driver: &Driver,
+        Kept { room, message, is_shown, .. }: &Kept,
+    ) -> bool {
+        *is_shown
+            && (!self.timeline.unreviewed.contains(room)
+                || driver.shows(*room, message.origin, &message.post.byline()))
+    }
+}

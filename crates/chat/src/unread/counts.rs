@@ -1,0 +1,71 @@
+//! How many messages lie after each mark.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use chat_store::timeline::Query;
+use rooms::{AccountId, RoomId};
+
+use crate::answer::{MAX_UNREAD, Unread};
+use crate::view::View;
+
+#[derive(Default)]
+pub struct Counts(HashMap<AccountId, HashMap<RoomId, Tally>>);
+
+/// The last count, which the next goes on from while the room only grows.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    counts: Unread,
+    /// The room's, as it was counted.
+    revision: u64,
+    end: u64,
+    /// The timeline's number at which the mark last moved.
+    marked: u64,
+}
+
+impl Counts {
+    pub fn count(&mut self, view: View, id: RoomId) -> Result<Unread> {
+        let (me, account, room) = (view.asker.account, view.account(), view.timeline.room(id));
+        let none = Unread { read: account.mark(id), ..Unread::default() };
+        if view.driver.room(me, id).is_err() {
+            return Ok(none);
+        }
+        let last = self.tally(me, id);
+        let (mut counts, counted) =
+            match (last.counts.read, last.revision) == (none.read, room.revision) {
+                true => (last.counts, last.end.max(none.read)),
+                false => (none, none.read),
+            };
+        if counted < room.end {
+            let except: Vec<_> = account.ignored.iter().copied().chain([me]).collect();
+            counts.unread +=
+                view.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
+            let query = Query::mentioning(view.aliases());
+            view.timeline.search(id, &query, counted + 1..u64::MAX, |_, author| {
+                counts.mentions =
+                    MAX_UNREAD.min(counts.mentions + u32::from(!except.contains(&author)));
+                counts.mentions < MAX_UNREAD
+            })?;
+        }
+        *last = Tally { counts, revision: room.revision, end: room.end, ..*last };
+        Ok(counts)
+    }
+
+    /// The timeline's number at which the mark last moved.
+    pub fn marked(&self, account: AccountId, room: RoomId) -> u64 {
+        self.0.get(&account).and_then(|it| it.get(&room)).map(|it| it.marked).unwrap_or_default()
+    }
+
+    pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: u64) {
+        self.tally(account, room).marked = number;
+    }
+
+    /// The account has changed, and may ignore other people or have other names.
+    pub fn forget(&mut self, account: AccountId) {
+        self.0.remove(&account);
+    }
+
+    fn tally(&mut self, account: AccountId, room: RoomId) -> &mut Tally {
+        self.0.entry(account).or_default().entry(room).or_default()
+    }
+}

@@ -1,0 +1,140 @@
+//! Moves read marks.
+
+use anyhow::Result;
+use chat_store::timeline::Direction;
+use rooms::{AccountId, Error, Mark, RoomId};
+
+use super::Unread;
+use crate::answer;
+use crate::asker::Asker;
+use crate::failure::Failure;
+use crate::messages::Placed;
+use crate::model::Model;
+use crate::view::View;
+
+impl Unread {
+    /// Without a `message`, all that the node has counts as read.
+    pub fn mark_read(
+        &mut self,
+        model: &mut Model,
+        asker: &Asker,
+        room: RoomId,
+        message: Option<&str>,
+    ) -> Result<answer::Unread, Failure> {
+        model.driver.room(asker.account, room)?;
+        let position = match message {
+            Some(name) => {
+                View::new(model, asker).find_placed(room, name)?.position.ok_or(Error::NoMessage)?
+            }
+            None => model.messages.timeline.room(room).end,
+        };
+        if position > View::new(model, asker).account().mark(room) {
+            self.set_mark(model, asker.account, room, position)?;
+            model.messages.timeline.must_sync = true;
+        }
+        Ok(self.counts.count(View::new(model, asker), room)?)
+    }
+
+    fn set_mark(
+        &mut self,
+        model: &mut Model,
+        account: AccountId,
+        room: RoomId,
+        position: u64,
+    ) -> Result<()> {
+        model.driver.mark_read(
+            account,
+            room,
+            model.messages.timeline.mark(room, position, account)?,
+        );
+        self.counts.note_mark(account, room, model.messages.timeline.next_number());
+        model.accounts.note_news([account]);
+        Ok(())
+    }
+
+    /// Puts a new member's mark at `position`, unless the time of their join comes to the same.
+    pub(super) fn start_mark(
+        &mut self,
+        model: &mut Model,
+        account: AccountId,
+        room: RoomId,
+        position: u64,
+    ) -> Result<()> {
+        let (at, mut differs) =
+            (model.driver.account(account).map_or(0, |it| it.mark(room)), false);
+        let between = at.min(position) + 1..at.max(position) + 1;
+        model.messages.timeline.walk(room, between, Direction::Newer, |_, author| {
+            differs = author != account;
+            !differs
+        })?;
+        match mark(model, account, room) {
+            None if differs => self.replace_mark(model, account, room, position),
+            _ => Ok(()),
+        }
+    }
+
+    /// Once the room has been read, finds the place here of a mark from another timeline.
+    pub fn adopt_mark(
+        &mut self,
+        model: &mut Model,
+        account: AccountId,
+        room: RoomId,
+    ) -> Result<()> {
+        if let Some(mark) = mark(model, account, room)
+            && model.messages.has_read(&model.driver, room)
+            && !model.messages.timeline.has_made(room, mark)?
+        {
+            self.replace_mark(
+                model,
+                account,
+                room,
+                model.messages.timeline.locate(room, mark, account)?,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// What is placed now is unread for all, whatever the clocks say. No mark may pass it off as read elsewhere,
+    /// nor may the time of a join.
+    pub fn correct_marks(
+        &mut self,
+        model: &mut Model,
+        room: RoomId,
+        Placed { sent_at, end }: Placed,
+    ) -> Result<()> {
+        if model.messages.timeline.room(room).end == end {
+            return Ok(());
+        }
+        for account in Vec::from_iter(model.driver.joined(room)) {
+            let read = model.driver.account(account).map_or(0, |it| it.mark(room));
+            match mark(model, account, room) {
+                None if self.entries.contains_key(&(room, account)) => {}
+                None if sent_at.0 <= read => {
+                    self.replace_mark(model, account, room, read.min(end))?
+                }
+                Some(mark)
+                    if sent_at < mark.since && model.messages.timeline.has_made(room, mark)? =>
+                {
+                    self.set_mark(model, account, room, read)?
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn replace_mark(
+        &mut self,
+        model: &mut Model,
+        account: AccountId,
+        room: RoomId,
+        position: u64,
+    ) -> Result<()> {
+        model.driver.save_marks_soon();
+        self.set_mark(model, account, room, position)
+    }
+}
+
+pub(super) fn mark(model: &Model, account: AccountId, room: RoomId) -> Option<&Mark> {
+    model.driver.account(account)?.marks.get(&room)
+}

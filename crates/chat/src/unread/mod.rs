@@ -1,0 +1,21 @@
+//! What each account has yet to read.
+
+mod arrivals;
+mod counts;
+mod marks;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rooms::{AccountId, RoomId};
+
+pub use arrivals::{Asked, make_up};
+pub use counts::Counts;
+
+#[derive(Default)]
+pub struct Unread {
+    pub counts: Counts,
+    /// The accounts that have just come to rooms with which the node may still be catching up.
+    backlogs: BTreeSet<(RoomId, AccountId)>,
+    /// Those for whom what is dated before their join is still history, each with the read that its join awaits.
+    entries: BTreeMap<(RoomId, AccountId), Option<u64>>,
+}

@@ -1,0 +1,68 @@
+//! What a message, an edit or a reaction publishes, and what its sender is answered.
+
+use client::invalid;
+use rooms::record::Content;
+use rooms::{AccountId, Action, Error, RecordId, RoomId, text};
+
+use super::View;
+use crate::answer::Message;
+use crate::failure::Failure;
+
+impl View<'_> {
+    pub fn reply(&self, room: RoomId, to: &str, text: String) -> Result<Content, Failure> {
+        self.answered(room, to).map(|(to, author)| Content::Reply { to, author, text })
+    }
+
+    /// One that has been deleted will do, or a retry would be refused for a reply that is stored.
+    pub fn answered(&self, room: RoomId, to: &str) -> Result<(RecordId, AccountId), Failure> {
+        let post = self.find_placed(room, to)?.message.post;
+        Ok((post.id, post.author))
+    }
+
+    pub fn edit(&self, room: RoomId, name: &str, text: String) -> Result<Action, Failure> {
+        let (message, version) = self.next_version(room, name, None)?;
+        Ok(Action::Send { content: Content::Edit { message, version, text }, key: None })
+    }
+
+    pub fn react(
+        &self,
+        room: RoomId,
+        name: &str,
+        emoji: &str,
+        is_on: bool,
+    ) -> Result<Action, Failure> {
+        let emoji = text::emoji(emoji)
+            .ok_or_else(|| invalid("a reaction is one emoji, or a name such as heart"))?;
+        let (message, version) = self.next_version(room, name, Some(emoji))?;
+        let content = Content::Reaction { message, version, emoji: emoji.into(), is_on };
+        Ok(Action::Send { content, key: None })
+    }
+
+    /// The time puts it above a try that failed, and may yet be stored.
+    fn next_version(
+        &self,
+        room: RoomId,
+        name: &str,
+        emoji: Option<&str>,
+    ) -> Result<(RecordId, u64), Failure> {
+        let message = self.find_visible(room, name)?.message;
+        let id = message.post.id;
+        if emoji.is_none() && message.post.author != self.asker.account {
+            return Err(Error::NotAuthor.into());
+        }
+        let latest = self.timeline.latest(room, id, self.asker.account, emoji)?;
+        let latest = latest.as_ref().and_then(|it| it.message.post.body.content.amendment());
+        Ok((
+            id,
+            latest.map_or(0, |it| it.version.saturating_add(1)).max(self.host.clock().wall().0),
+        ))
+    }
+
+    /// The message that was sent, or that an edit or a reaction was about.
+    pub fn posted(&self, room: RoomId, id: RecordId) -> Result<Message, Failure> {
+        let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
+        let target = post.message.post.body.content.amendment().map(|it| it.message);
+        let target = target.map(|it| self.visible(room, it)).transpose()?;
+        Ok(self.message(&target.unwrap_or(Some(post)).ok_or(Error::NoMessage)?)?)
+    }
+}
