@@ -13,6 +13,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Links deliver frames in any order, and origin and relay share one path](core-boundary.md)
 - [Each part of the core owns its state](parts-of-the-core.md)
 - [Users, sessions, the chat and IRC are crates of their own](a-house-for-the-chat.md)
+- [The chat's engine has parts, and is told the time and the network](parts-of-the-chat.md)
 - [Frames only grow at the end, so each release links to the one before](a-wire-that-can-grow.md)
 - [A table of open calls sees that each is answered](open-calls.md)
 - [The release build is quick, and packages use a slower profile](quick-builds.md)

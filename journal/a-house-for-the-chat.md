@@ -44,6 +44,4 @@ Neither build times nor speed were measured. A delivery to IRC costs one more co
 
 The first plan had no `door`, `clock` or `trail`. Each is something that two crates need, of which neither may depend on the other.
 
-## What is left
-
-The files of `chat` still extend one `Engine`, and it reaches into the service's fields, which had to become public.
+The engine was split next: see [the parts of the chat](parts-of-the-chat.md).

@@ -359,6 +359,6 @@ fn format_of(connection: &Connection, latest: u32) -> Result<u32> {
 }
 
 /// SQLite's integers are signed.
-pub fn integer(number: u64) -> i64 {
-    number.try_into().unwrap_or(i64::MAX)
+pub fn integer(number: impl Into<u64>) -> i64 {
+    number.into().try_into().unwrap_or(i64::MAX)
 }

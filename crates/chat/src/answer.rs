@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use base::{NodeId, Stamp};
 use rooms::record::Role;
-use rooms::{AccountId, Kind, Level, RecordId, RoomId};
+use rooms::{AccountId, Kind, Level, Number, Position, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 use sessions::json::calendar_time;
 
@@ -26,7 +26,7 @@ pub struct Me {
     /// The node has yet to check its disk against the network, so rooms may be missing.
     pub catching_up: bool,
     /// For `updates`.
-    pub cursor: u64,
+    pub cursor: Number,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ pub struct Message {
     pub origin: NodeId,
     pub sent_at: String,
     /// Its place among this node's messages. It never changes.
-    pub position: u64,
+    pub position: Position,
     /// It stands below messages that were sent well after it.
     pub late: bool,
     /// `None` for a kind of message that a later release has added.
@@ -114,7 +114,7 @@ pub struct Reaction {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Unread {
     /// The position up to which the room has been read.
-    pub read: u64,
+    pub read: Position,
     /// Others' messages after that, and those of them that mention the account.
     pub unread: u32,
     pub mentions: u32,
@@ -123,15 +123,15 @@ pub struct Unread {
 #[derive(Serialize, Deserialize)]
 pub struct Page {
     pub messages: Vec<Message>,
-    pub older: Option<u64>,
-    pub newer: Option<u64>,
+    pub older: Option<Position>,
+    pub newer: Option<Position>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Found {
     /// The newest first.
     pub messages: Vec<Message>,
-    pub older: Option<u64>,
+    pub older: Option<Position>,
     /// False while the node has yet to read one of the rooms, or is held up there.
     pub complete: bool,
 }
@@ -159,7 +159,7 @@ pub struct Updates {
     /// The last deletion has more lines, and the cursor stands before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfinished: Option<Unfinished>,
-    pub cursor: u64,
+    pub cursor: Number,
     pub more: bool,
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::Stamp;
 use client::{Code, Refusal};
 use rooms::record::Role;
-use rooms::{Kind, Level, RoomId};
+use rooms::{Kind, Level, Number, Position, RoomId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use users::Device;
@@ -96,7 +96,7 @@ pub enum Call {
     /// Shows what is new in all your rooms since a cursor, or without one gives a cursor.
     Updates {
         #[arg(long)]
-        after: Option<u64>,
+        after: Option<Number>,
         /// Waits up to 8 s for something new.
         #[arg(long)]
         #[serde(default)]
@@ -234,7 +234,7 @@ pub enum Call {
     /// Likewise: `updates` for a client that would take a room's history for live messages.
     #[command(skip)]
     #[serde(skip)]
-    LiveUpdates { after: u64, login: Arc<Login>, unfinished: Option<Unfinished> },
+    LiveUpdates { after: Number, login: Arc<Login>, unfinished: Option<Unfinished> },
     /// What adding a webhook or a push subscription comes to, once its address has been judged.
     #[command(skip)]
     #[serde(skip)]
@@ -268,10 +268,10 @@ pub struct PageQuery {
     pub room: String,
     /// The `older` of the page that follows.
     #[arg(long)]
-    pub before: Option<u64>,
+    pub before: Option<Position>,
     /// The `newer` of the page before.
     #[arg(long)]
-    pub after: Option<u64>,
+    pub after: Option<Position>,
     /// A message to have in the middle.
     #[arg(long, value_name = "MESSAGE")]
     pub around: Option<String>,
@@ -305,7 +305,7 @@ pub struct Search {
     pub mentions: bool,
     /// The `older` of the last answer.
     #[arg(long)]
-    pub before: Option<u64>,
+    pub before: Option<Position>,
     /// 1 to 500 [default: 50]
     #[arg(long)]
     pub limit: Option<usize>,

@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use rooms::{AccountId, RecordId, RoomId};
+use rooms::{AccountId, Position, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
 /// How a notice is stored, so that it reads well outside IRC.
@@ -37,7 +37,7 @@ pub struct Unfinished {
     pub(crate) most: usize,
     pub(crate) amendments: u64,
     /// The replies that remain stand below this position.
-    pub(crate) replies: u64,
+    pub(crate) replies: Position,
 }
 
 /// What the lines of a message, an edit or a reaction are made of.

@@ -4,12 +4,13 @@
 //! Until that is done the room is *busy*: it takes in nothing, and calls that would show it wait.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use anyhow::Result;
 use base::Stamp;
 use chat_store::record_copy::RecordCopy;
 use chat_store::timeline::{Kept, Room, Timeline};
-use rooms::{AccountId, Message, RecordId, RoomId, Saved, Scope};
+use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, Saved, Scope};
 
 use crate::host::Driver;
 use crate::wrapping;
@@ -21,8 +22,8 @@ pub struct Messages {
     /// The rooms whose backlogs are being placed.
     placing: BTreeSet<RoomId>,
     /// The timeline's numbers at which these last changed, if they have since the start.
-    room_changes: HashMap<RoomId, u64>,
-    account_changes: HashMap<AccountId, u64>,
+    room_changes: HashMap<RoomId, Number>,
+    account_changes: HashMap<AccountId, Number>,
     /// The time of this start, or the latest before it if the clock has gone back.
     started: Stamp,
 }
@@ -32,7 +33,7 @@ pub struct Placed {
     /// The earliest of their times.
     pub sent_at: Stamp,
     /// That of their room before.
-    pub end: u64,
+    pub end: Position,
 }
 
 impl Messages {
@@ -46,8 +47,8 @@ impl Messages {
     ) -> Result<Self> {
         for (room, joined) in accounts.filter_map(|id| driver.account(id)).flat_map(|it| &it.rooms)
         {
-            let latest = joined.at.0.max(timeline.room(*room).end);
-            started = started.max(Stamp(latest.saturating_add(1)));
+            let latest = joined.at.max(timeline.room(*room).end.time());
+            started = started.max(latest + Duration::from_micros(1));
             timeline.check_listed(*room)?;
             if timeline.is_new {
                 timeline.inherit(*room)?;
@@ -89,11 +90,11 @@ impl Messages {
         self.account_changes.insert(account, self.timeline.next_number());
     }
 
-    pub fn room_change(&self, room: RoomId) -> Option<u64> {
+    pub fn room_change(&self, room: RoomId) -> Option<Number> {
         self.room_changes.get(&room).copied()
     }
 
-    pub fn account_change(&self, account: AccountId) -> Option<u64> {
+    pub fn account_change(&self, account: AccountId) -> Option<Number> {
         self.account_changes.get(&account).copied()
     }
 

@@ -9,7 +9,7 @@ use anyhow::Result;
 use base::Instant;
 use chat_store::timeline::{Kept, Lookup, Places, Query};
 use client::{Code, Refusal, invalid};
-use rooms::{AccountId, RoomId, Standing};
+use rooms::{AccountId, Position, RoomId, Standing};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -109,7 +109,7 @@ impl Searches {
             && rooms.iter().all(|room| view.hold_up(*room).is_none());
         let ignored = account.ignored.iter().copied();
         let except = ignored.chain(search.mentions.then_some(asker.account)).collect();
-        let before = search.before.unwrap_or(u64::MAX);
+        let before = search.before.unwrap_or(Position::MAX);
         Ok(Plan { lookup: Lookup { query, rooms, except, before, limit }.into(), complete })
     }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use chat_store::timeline::Kept;
 use client::{Code, Refusal};
 use rooms::record::Amendment;
-use rooms::{AccountId, Kind, RecordId, Request, RoomId};
+use rooms::{AccountId, Kind, Number, RecordId, Request, RoomId};
 
 use crate::answer::{Deleted, Reacted, RoomUnread, Updates};
 use crate::asker::Asker;
@@ -27,7 +27,7 @@ type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
 #[derive(Default)]
 pub struct News {
     /// The numbers up to which accounts' answers may repeat what a lost file had told.
-    repeats: HashMap<AccountId, u64>,
+    repeats: HashMap<AccountId, Number>,
 }
 
 impl News {
@@ -36,7 +36,7 @@ impl News {
         model: &mut Model,
         counts: &mut Counts,
         asker: &Asker,
-        after: Option<u64>,
+        after: Option<Number>,
         live: Option<(&Login, Option<Unfinished>)>,
     ) -> Result<Updates, Failure> {
         let (login, unfinished) = (live.map(|it| it.0), live.and_then(|it| it.1));
@@ -49,8 +49,8 @@ impl News {
         let rooms: Vec<_> = view.open_rooms().collect();
         let last = view.timeline.number();
         let mut after = after.unwrap_or(last);
-        let rebuilt = after != 0 && !view.timeline.has_given(after)?;
-        if rebuilt || after == 0 {
+        let rebuilt = after != Number::ZERO && !view.timeline.has_given(after)?;
+        if rebuilt || after == Number::ZERO {
             check_rebuilt(view)?;
         }
         if !view.timeline.may_have_given(after)? {
@@ -58,14 +58,14 @@ impl News {
             let is_own =
                 |found, room: &_| anyhow::Ok(found || view.timeline.has_number(*room, after)?);
             if !rooms.iter().try_fold(false, is_own)? {
-                after = 0;
+                after = Number::ZERO;
             }
         } else if rebuilt && rooms.iter().any(|it| may_have_wavered(view, *it)) {
-            after = 0;
+            after = Number::ZERO;
         }
         model.messages.timeline.pass_all_but(&rooms, asker.account, after)?;
         let view = View::new(model, asker);
-        let is_new = |number: Option<u64>| number.unwrap_or(view.timeline.first) > after;
+        let is_new = |number: Option<Number>| number.unwrap_or(view.timeline.first) > after;
         let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };
         updates.rooms.extend(view.rooms().filter(|room| is_new(view.messages.room_change(*room))));
         let is_account_new = is_new(view.messages.account_change(asker.account));
@@ -156,7 +156,7 @@ fn precedes(view: View, kept: &Kept, login: &Login) -> bool {
 /// Adds what the post means for the account, and returns the size of that.
 fn tell(
     view: View,
-    after: u64,
+    after: Number,
     kept: &Kept,
     in_lines: bool,
     told: &mut Told,
@@ -222,7 +222,8 @@ fn is_news(view: View, kept: &Kept) -> bool {
             || kept.position <= Some(account.mark(kept.room)));
     !account.ignored.contains(&kept.message.post.author)
         && (arrival.is_some_and(|it| kept.number > it.number)
-            || (latest.0.max(kept.position.unwrap_or(0)) >= joined.0 && !was_read_elsewhere))
+            || (latest.max(kept.position.unwrap_or_default().time()) >= joined
+                && !was_read_elsewhere))
 }
 
 fn push<T: serde::Serialize>(list: &mut Vec<T>, item: T) -> usize {

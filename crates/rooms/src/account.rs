@@ -9,7 +9,9 @@ use crate::address::{from_text, to_text};
 use crate::backup::{MAX_SUBJECTS, Subject, Version};
 use crate::inbox::{Invited, MAX_INVITATIONS};
 use crate::record::{Ids, decode, is_name};
-use crate::{AccountId, Address, FormerNames, Kind, MAX_ROOMS, Network, RecordId, RoomId};
+use crate::{
+    AccountId, Address, FormerNames, Kind, MAX_ROOMS, Network, Number, Position, RecordId, RoomId,
+};
 
 const EXPORT: &str = "account1.";
 /// Of rooms, levels or ignored people. Each node keeps to [`MAX_ROOMS`], but those of two can cross.
@@ -25,9 +27,9 @@ type Levels = BTreeMap<RoomId, Level>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Mark {
     /// A number that only the timeline which made it has given out.
-    pub timeline: u64,
+    pub timeline: Number,
     /// In that timeline.
-    pub position: u64,
+    pub position: Position,
     /// No unread message that the timeline had was sent before this time.
     pub since: Stamp,
     /// The [tags](Self::tag) of the last messages that were read.
@@ -39,7 +41,7 @@ pub struct Mark {
 
 impl Mark {
     pub(crate) fn is_sound(&self) -> bool {
-        self.position.max(self.since.0) <= MAX_POSITION
+        self.position.0.max(self.since.0) <= MAX_POSITION
     }
 
     pub fn tag(message: RecordId) -> [u8; 4] {
@@ -206,9 +208,9 @@ impl Account {
     }
 
     /// How far it has read `room`. Until it has a mark there, all from before it joined counts as read.
-    pub fn mark(&self, room: RoomId) -> u64 {
-        let joined = self.rooms.get(&room).map(|it| it.at.0);
-        self.marks.get(&room).map(|it| it.position).or(joined).unwrap_or(0)
+    pub fn mark(&self, room: RoomId) -> Position {
+        let joined = self.rooms.get(&room).map(|it| Position::at(it.at));
+        self.marks.get(&room).map(|it| it.position).or(joined).unwrap_or_default()
     }
 
     /// Within one timeline a mark never goes back. Returns whether it was taken.

@@ -114,7 +114,7 @@ impl Account {
                 self.inherited.extend(self.is_inherited.then_some(room));
                 // All from before a new join counts as read.
                 if self.rooms.insert(room, *joined).is_some_and(|old| old.at != at) {
-                    self.marks.retain(|id, mark| *id != room || mark.position >= at.0);
+                    self.marks.retain(|id, mark| *id != room || mark.position.time() >= at);
                 }
             }
             Fact::Room(room, None) => {

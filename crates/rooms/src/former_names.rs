@@ -5,24 +5,24 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_POSITION;
 use crate::record::is_name;
+use crate::{MAX_POSITION, Position};
 
 /// Past this many, the one that ended first goes.
 const MAX_FORMER_NAMES: usize = 8;
 
 /// Each with the positions in which it counts. Those are close to times, and so mean the same on any node.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerNames(BTreeMap<String, Range<u64>>);
+pub struct FormerNames(BTreeMap<String, Range<Position>>);
 
 impl FormerNames {
-    pub fn iter(&self) -> impl Iterator<Item = (&str, Range<u64>)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&str, Range<Position>)> {
         self.0.iter().map(|(name, positions)| (&**name, positions.clone()))
     }
 
     /// A name that was held twice counts in between too.
-    pub fn add(&mut self, name: &str, Range { start, end }: Range<u64>) {
-        let end = end.min(MAX_POSITION);
+    pub fn add(&mut self, name: &str, Range { start, end }: Range<Position>) {
+        let end = end.min(Position(MAX_POSITION));
         if !is_name(name) || start >= end {
             return;
         }

@@ -7,6 +7,7 @@
 //! | module | job |
 //! |---|---|
 //! | [`record`], [`packet`] | what is signed, and what one publish carries |
+//! | `ids`, `places` | what names a record, and a place among a node's messages |
 //! | `address` | where a room is, and links to it |
 //! | `roster` | who holds which role, and which changes count |
 //! | `keyring` | a private room's keys, and which one is safe to send under |
@@ -30,6 +31,7 @@ mod inbox;
 mod keyring;
 mod network;
 pub mod packet;
+mod places;
 pub mod record;
 mod room;
 mod roster;
@@ -46,6 +48,7 @@ pub use former_names::FormerNames;
 pub use ids::{AccountId, KeyId, RecordId, RoomId};
 pub use inbox::Invited;
 pub use network::Network;
+pub use places::{Number, Position};
 pub use room::{Member, Message, Room, Scope};
 
 /// The most members of a private room.

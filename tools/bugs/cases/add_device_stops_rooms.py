@@ -1,7 +1,7 @@
 """One `add_device` of a plain user stops all rooms of the node for about 7 s, and a few a minute have all others' calls refused.
 
 Its `rooms` may name a room any number of times, up to the 1 MiB of a body. Each short name is compared with each of the user's
-rooms, as text, on the one thread that serves all rooms (`Call::AddDevice` in chat/src/dispatch.rs), and the time
+rooms, as text, on the one thread that serves all rooms (`Call::AddDevice` in chat/src/engine), and the time
 is not charged to the account's share. Eve has 1,000 rooms, and names one 90,000 times, in three calls at a time. Ada sends in a room of her own meanwhile.
 
 With --control Eve names each of her rooms once.

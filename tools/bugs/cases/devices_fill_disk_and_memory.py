@@ -1,7 +1,7 @@
 """A plain user who has one room makes `users.db` grow by gigabytes, and the node's memory with it, in seconds and at no quota.
 
 `add_device` keeps its `rooms` as given, repeats included, up to the 1 MiB of a body (`Call::AddDevice` in
-chat/src/dispatch.rs), and each change appends the user with all their devices (`put` in user_file.rs).
+chat/src/engine), and each change appends the user with all their devices (`put` in user_file.rs).
 Eve adds 16 devices, each with her room 90,000 times. With the 32 that she may have, the file has 1.6 GB.
 
 With --control each names the room once.

@@ -1,7 +1,7 @@
 """A user who is past their read quota spends that of an idle user of the same room, until that one is refused too.
 
 A call that names an unknown message has the node read the room anew, and every member on the node is charged for those reads
-(`missing` in chat/src/names.rs, `on_reply` in uplink.rs). They go ahead while any member may read, so the
+(`missing` in chat/src/view, `on_reply` in chat/src/uplink). They go ahead while any member may read, so the
 caller's own quota does not stop them. Ada has a quota of 2 MB and does nothing, and nothing is sent in the room.
 
 With --control Eve asks for the room's members instead.

@@ -1,6 +1,6 @@
 """While a node cannot read its rooms, IRC must say so, and not that the user is in no such room (irc.md; api.md, Errors).
 
-`has_account` (chat/src/locals.rs) is false until the rooms' thread has loaded. So `is_starting` is false, nothing waits,
+`has_account` (chat/src/front) is false until the rooms' thread has loaded. So `is_starting` is false, nothing waits,
 and `listen` in irc/rooms/news.rs awaits an account without a word. After each restart that lasts as long as the load, about 0.2 ms for
 each account. With a damaged rooms.db it lasts until that is removed. HTTP waits in the first case, and says `503` in the second.
 With --control the file is sound, and the client comes 2 s after the restart.

@@ -1,6 +1,6 @@
 """One member of a public room, within their rate and quota, stops all rooms on every other node that has a member of it.
 
-The one thread that serves a node's rooms indexes each message as it comes, all that have come before any call (`Engine::run`
+The one thread that serves a node's rooms indexes each message as it comes, all that have come before any call (`Engine::round`
 and `Timeline::index` in chat-store/src), and no share bounds that. A message of 20,000 times U+FDFA, which `text::words`
 expands to 60,000 words, takes about 40 ms, where the rate allows one every 10. Eve keeps 250 under way. Bob is on another node and
 in no room with her, and sends in a room of his own.

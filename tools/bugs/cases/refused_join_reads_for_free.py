@@ -1,7 +1,7 @@
 """A user who is past their read quota uses up the node's whole allowance by asking to join, and all its users are refused.
 
 A join first reads the room's whole log. That is charged to the accounts that have the room on their lists, so to nobody, and
-nobody's quota is checked (`readers` in rooms/src/driver/mod.rs, `may_read` in chat/src/uplink.rs). A refused join
+nobody's quota is checked (`readers` in rooms/src/driver/mod.rs, `may_read` in chat/src/uplink). A refused join
 forgets the room, so the next reads it all again. Eve makes a room with a log of 2 MB, closes its link, leaves, and keeps asking.
 `monthly_traffic` is a twentieth of the default only to shorten the run.
 

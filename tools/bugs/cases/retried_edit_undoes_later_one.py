@@ -4,7 +4,7 @@ A proxy holds back one request for longer than the client's timeout, and then pa
 `edit` to "5" times out, is retried on a new connection, and returns. `edit` to "7" returns too. Then the first try arrives, and the
 room says "5" on every node. In the same way a member who was made a moderator, and then a member again, ends as a moderator.
 python/src/ledgerpost/rooms.py retries these as idempotent, but unlike `send` they have no key, so the node takes each try
-for a new call (`next_version` in chat/src/posting.rs). With --control the proxy loses the held request.
+for a new call (`next_version` in chat/src/view). With --control the proxy loses the held request.
 """
 
 import sys

@@ -1,7 +1,7 @@
 """A user who does not read the answers to calls of rooms holds far more of the node's memory than the 64 MiB that api.md allows.
 
 A call's memory is counted by the size of its request, and only until it is answered (`Caller::call` in
-chat/src/lib.rs). The answer waits uncounted, where a topic's page keeps its lease until it is written.
+chat/src/front). The answer waits uncounted, where a topic's page keeps its lease until it is written.
 Eve opens 480 connections at the default rate, asks on each for a page of a room that has two long messages, and reads nothing.
 
 With --control she asks for a page of a topic that has the same two.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use base::{NodeId, Stamp};
-use rooms::{AccountId, RoomId};
+use rooms::{AccountId, Number, RoomId};
 
 use super::reading::Numbered;
 use super::{Database, Timeline, integer, number, unsigned};
@@ -22,22 +22,22 @@ pub type Imports = BTreeMap<AccountId, Stamp>;
 pub struct Arrival {
     /// The time that the account has for this join, which tells it from its others.
     joined: Stamp,
-    pub number: u64,
+    pub number: Number,
     /// The node was still catching up with the room until this number.
-    pub backlog_end: u64,
+    pub backlog_end: Number,
     /// A cursor has gone on from this number without the room.
-    passed: Option<u64>,
+    passed: Option<Number>,
     /// The last of the second numbers.
-    owed: u64,
+    owed: Number,
     /// The number at which the room last closed. A client may have had the owed posts from before.
-    pub closed: u64,
+    pub closed: Number,
 }
 
 fn read(row: &rusqlite::Row) -> Result<((AccountId, i64), Arrival)> {
     let get = |column| unsigned(row, column).map(Option::unwrap_or_default);
-    let (joined, number, passed) = (Stamp(get(2)?), get(3)?, unsigned(row, 4)?);
-    let arrival =
-        Arrival { joined, number, backlog_end: number, passed, owed: get(5)?, closed: get(6)? };
+    let (joined, number, passed) = (Stamp(get(2)?), Number(get(3)?), unsigned(row, 4)?.map(Number));
+    let (owed, closed) = (Number(get(5)?), Number(get(6)?));
+    let arrival = Arrival { joined, number, backlog_end: number, passed, owed, closed };
     Ok(((AccountId(NodeId(row.get(1)?)), row.get(0)?), arrival))
 }
 
@@ -83,7 +83,12 @@ impl Timeline {
     }
 
     /// The post with this `number` came after the account.
-    pub fn arrive_before(&mut self, room: RoomId, account: AccountId, number: u64) -> Result<()> {
+    pub fn arrive_before(
+        &mut self,
+        room: RoomId,
+        account: AccountId,
+        number: Number,
+    ) -> Result<()> {
         let Some(it) = self.last_arrival(room, account) else { return Ok(()) };
         self.set_arrival(
             self.room(room).key,
@@ -93,7 +98,7 @@ impl Timeline {
     }
 
     /// All after this `number` came after the account, whose cursors have passed it.
-    pub fn arrive_at(&mut self, room: RoomId, account: AccountId, number: u64) -> Result<()> {
+    pub fn arrive_at(&mut self, room: RoomId, account: AccountId, number: Number) -> Result<()> {
         let Some(it) = self.last_arrival(room, account) else { return Ok(()) };
         let arrival = Arrival { number, backlog_end: number, ..it };
         self.set_arrival(self.room(room).key, account, arrival)?;
@@ -110,18 +115,23 @@ impl Timeline {
     }
 
     /// A cursor of the account goes on from `cursor`, and leaves the room out.
-    pub fn pass(&mut self, room: RoomId, account: AccountId, cursor: u64) -> Result<()> {
+    pub fn pass(&mut self, room: RoomId, account: AccountId, cursor: Number) -> Result<()> {
         self.pass_key(self.room(room).key, account, cursor)
     }
 
     /// The same for all that it has had, and that are not `open`.
-    pub fn pass_all_but(&mut self, open: &[RoomId], account: AccountId, cursor: u64) -> Result<()> {
+    pub fn pass_all_but(
+        &mut self,
+        open: &[RoomId],
+        account: AccountId,
+        cursor: Number,
+    ) -> Result<()> {
         self.all_but(open, account)
             .into_iter()
             .try_for_each(|it| self.pass_key(it, account, cursor))
     }
 
-    fn pass_key(&mut self, room: i64, account: AccountId, cursor: u64) -> Result<()> {
+    fn pass_key(&mut self, room: i64, account: AccountId, cursor: Number) -> Result<()> {
         match self
             .arrivals
             .get(&(account, room))
@@ -166,10 +176,10 @@ impl Timeline {
                 LEFT JOIN owed ON owed.room = ?1 AND account = ?2 AND owed.first = posts.number
                 WHERE posts.room = ?1 AND posts.number > ?5 AND posts.number <= ?4
             ) WHERE last > ?3";
-        let lowest = if passed < arrival.owed { 0 } else { passed };
+        let lowest = if passed < arrival.owed { Number::ZERO } else { passed };
         let [passed, last, lowest] = [passed, self.number, lowest].map(integer);
         let values = (self.room(id).key, account.0.0, passed, last, lowest);
-        self.number += self.database.write(sql, values)? as u64;
+        self.number = self.number + self.database.write(sql, values)? as u64;
         let owed = self.number_in(id)?;
         self.set_arrival(self.room(id).key, account, Arrival { passed: None, owed, ..arrival })
     }
@@ -179,9 +189,9 @@ impl Timeline {
         &self,
         account: AccountId,
         rooms: &[RoomId],
-        after: u64,
+        after: Number,
         most: usize,
-    ) -> Result<(Vec<Numbered>, u64)> {
+    ) -> Result<(Vec<Numbered>, Number)> {
         self.merge(rooms, after, self.number, most, |room, through| {
             if self.last_arrival(room, account).is_none_or(|it| it.owed <= after) {
                 return self.since(room, after, through, most);
@@ -193,7 +203,7 @@ impl Timeline {
                     WHERE owed.room = ?1 AND account = ?2 AND second > ?3 AND second <= ?4
                 ORDER BY 1 LIMIT ?5";
             let values = (self.room(room).key, account.0.0, integer(after), integer(through), most as i64);
-            self.rows(room).all(sql, values, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
+            self.rows(room).all(sql, values, |row| Ok((Number(row.get::<_, i64>(0)? as u64), row.get(1)?)))
         })
     }
 
@@ -208,7 +218,7 @@ impl Timeline {
 
     fn set_arrival(&mut self, room: i64, account: AccountId, it: Arrival) -> Result<()> {
         self.arrivals.insert((account, room), it);
-        let [joined, number, owed] = [it.joined.0, it.number, it.owed].map(integer);
+        let [joined, number, owed] = [it.joined.0, it.number.0, it.owed.0].map(integer);
         let row =
             (room, account.0.0, joined, number, it.passed.map(integer), owed, integer(it.closed));
         self.database.write("REPLACE INTO arrivals VALUES (?, ?, ?, ?, ?, ?, ?)", row).map(drop)

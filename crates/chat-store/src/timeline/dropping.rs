@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use base::Stamp;
-use rooms::RoomId;
 use rooms::record::Ids;
+use rooms::{Position, RoomId};
 
 use super::{Database, Timeline, integer};
 
@@ -51,7 +51,8 @@ impl Timeline {
         let old = std::mem::replace(&mut room.key, next.context("a sum has a row")?);
         self.database.write("UPDATE rooms SET key = ? WHERE key = ?", [room.key, old])?;
         self.database.write("INSERT INTO forgotten VALUES (?)", [old])?;
-        (room.dropped, room.end, room.time) = (room.dropped.max(room.end), 0, Stamp(0));
+        (room.dropped, room.end, room.time) =
+            (room.dropped.max(room.end), Position::ZERO, Stamp(0));
         (room.has_history, room.is_inherited) = (false, false);
         room.revision += 1;
         self.forgotten.insert(old);
@@ -86,7 +87,7 @@ impl Timeline {
     }
 
     /// Whether the position is free, once any forgotten post there has gone.
-    pub(super) fn vacate(&self, position: u64) -> Result<bool> {
+    pub(super) fn vacate(&self, position: Position) -> Result<bool> {
         let sql = "SELECT room, rowid FROM posts WHERE position = ?";
         match self.database.one(sql, [integer(position)], |row| Ok(<(i64, i64)>::try_from(row)?))? {
             Some((room, row)) if self.forgotten.contains(&room) => self.delete(row).map(|()| true),

@@ -92,10 +92,15 @@ fn run(dir: &TempDir) -> Option<(usize, usize)> {
     let work = || {
         let mut timeline = reopen(dir)?;
         let (saved, mut found) = (timeline.database.saved()?.len(), Vec::new());
-        timeline.search(ROOM, &Query::parse("seeds"), 0..u64::MAX, |position, _| {
-            found.push(position);
-            true
-        })?;
+        timeline.search(
+            ROOM,
+            &Query::parse("seeds"),
+            Position::ZERO..Position::MAX,
+            |position, _| {
+                found.push(position);
+                true
+            },
+        )?;
         found.iter().try_for_each(|it| timeline.at(ROOM, *it).map(drop))?;
         timeline.keep(ROOM, post(1, HOUR, Content::Text("more".into())), true, true)?;
         timeline.commit().map(|()| (saved, found.len()))

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use rooms::text::{self, Mention};
-use rooms::{AccountId, RecordId, RoomId};
+use rooms::{AccountId, Position, RecordId, RoomId};
 
 use super::reading::place;
 use super::{COLUMNS, Kept, Timeline, integer, kept, number};
@@ -38,8 +38,8 @@ pub(super) struct Phrase {
 }
 
 /// Each with the positions of the messages in which it counts.
-pub type Aliases = BTreeMap<Mention, Range<u64>>;
-pub const ALWAYS: Range<u64> = 0..u64::MAX;
+pub type Aliases = BTreeMap<Mention, Range<Position>>;
+pub const ALWAYS: Range<Position> = Position::ZERO..Position::MAX;
 
 /// What a message must have: all of these.
 #[derive(Clone, Default)]
@@ -83,7 +83,7 @@ impl Query {
     }
 
     /// No term has a character that FTS5 would read as syntax.
-    fn expression(&self, room: i64, position: u64) -> String {
+    fn expression(&self, room: i64, position: Position) -> String {
         let phrases =
             BTreeSet::from_iter(&self.phrases).into_iter().map(|Phrase { words, is_prefix }| {
                 let terms: Vec<_> = words.iter().map(|it| word(room, it)).collect();
@@ -125,7 +125,7 @@ impl Timeline {
         let Some(room) = self.indexing.last else { return Ok(false) };
         let key = self.room(room).key;
         let sql = "SELECT position FROM unindexed WHERE room = ? ORDER BY position DESC LIMIT 2";
-        let next = self.rows(room).all(sql, [key], |row| number(row, 0))?;
+        let next = self.rows(room).all(sql, [key], |row| number(row, 0).map(Position))?;
         if next.len() < 2 {
             self.unindexed.remove(&room);
             // After an upgrade its mentions may be others.
@@ -158,8 +158,8 @@ impl Timeline {
     pub fn walk_replies(
         &self,
         to: &Kept,
-        below: u64,
-        mut take: impl FnMut(u64, RecordId) -> bool,
+        below: Position,
+        mut take: impl FnMut(Position, RecordId) -> bool,
     ) -> Result<()> {
         let sql = format!(
             "SELECT {COLUMNS} FROM posts INDEXED BY by_position WHERE position IN
@@ -167,7 +167,7 @@ impl Timeline {
         );
         let values = (reply(self.room(to.room).key, to.message.post.id), integer(below));
         self.rows(to.room).scan(&sql, values, |row| {
-            kept(to.room, row).map(|it| take(it.position.unwrap_or(0), it.message.post.id))
+            kept(to.room, row).map(|it| take(it.position.unwrap_or_default(), it.message.post.id))
         })
     }
 
@@ -185,8 +185,8 @@ impl Timeline {
         &self,
         room: RoomId,
         query: &Query,
-        positions: Range<u64>,
-        mut take: impl FnMut(u64, AccountId) -> bool,
+        positions: Range<Position>,
+        mut take: impl FnMut(Position, AccountId) -> bool,
     ) -> Result<()> {
         let sql = "SELECT position, author FROM words CROSS JOIN posts INDEXED BY in_order
             WHERE words MATCH ? AND words.rowid >= ? AND words.rowid < ?

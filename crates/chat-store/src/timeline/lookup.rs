@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use anyhow::Result;
-use rooms::{AccountId, RoomId};
+use rooms::{AccountId, Position, RoomId};
 use rusqlite::ErrorCode;
 
 use super::index::{Phrase, word};
@@ -24,14 +24,14 @@ const MAX_PREFIXES: usize = 4;
 const MAX_PHRASE: usize = 8;
 
 /// Messages' positions and rooms.
-pub type Places = Vec<(u64, RoomId)>;
+pub type Places = Vec<(Position, RoomId)>;
 
 pub struct Lookup {
     pub query: Query,
     pub rooms: Vec<RoomId>,
     /// The authors to leave out.
     pub except: BTreeSet<AccountId>,
-    pub before: u64,
+    pub before: Position,
     pub limit: usize,
 }
 
@@ -69,7 +69,7 @@ impl Reader {
         let (mut rooms, mut found) = (rooms.clone(), Places::new());
         rooms.sort_by_key(|room| Reverse(self.timeline.room(*room).end));
         for room in rooms {
-            let (floor, had) = (found.get(*limit).map_or(0, |it| it.0), found.len());
+            let (floor, had) = (found.get(*limit).map_or(Position::ZERO, |it| it.0), found.len());
             if self.timeline.room(room).end < floor {
                 break;
             }
@@ -87,8 +87,8 @@ impl Reader {
         &self,
         room: RoomId,
         query: &Query,
-        mut positions: Range<u64>,
-        mut take: impl FnMut(u64, AccountId) -> bool,
+        mut positions: Range<Position>,
+        mut take: impl FnMut(Position, AccountId) -> bool,
     ) -> Result<()> {
         let timeline = &self.timeline;
         let is_short = query.phrases.iter().all(|it| it.words.len() <= MAX_PHRASE);
@@ -131,7 +131,8 @@ impl Reader {
             let Some(last) = phrase.words.last().filter(|_| phrase.is_prefix) else { continue };
             let phrases = vec![Phrase { words: vec![last.clone()], is_prefix: true }];
             let alone = Query { phrases, ..Query::default() };
-            let probe = || self.timeline.search(room, &alone, 0..u64::MAX, |_, _| false);
+            let probe =
+                || self.timeline.search(room, &alone, Position::ZERO..Position::MAX, |_, _| false);
             if prefixes < MAX_PREFIXES
                 && !left_out.contains(last)
                 && self.ends_within(self.steps_to(room, last)? + STEPS / 2, probe)?

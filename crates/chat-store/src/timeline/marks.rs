@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::{MessageId, Stamp};
-use rooms::{AccountId, Mark, RecordId, RoomId};
+use rooms::{AccountId, Mark, Position, RecordId, RoomId};
 use rusqlite::Row;
 
 use super::{Timeline, integer, number, unsigned};
@@ -35,13 +35,13 @@ pub type Digests = Vec<(Range<i64>, (u32, u32))>;
 
 impl Timeline {
     /// The mark of a `reader` who has read up to `position`.
-    pub fn mark(&mut self, room: RoomId, position: u64, reader: AccountId) -> Result<Mark> {
+    pub fn mark(&mut self, room: RoomId, position: Position, reader: AccountId) -> Result<Mark> {
         let (key, at) = (self.room(room).key, integer(position));
         let sql = "SELECT position, id FROM posts INDEXED BY in_order
             WHERE room = ? AND position <= ? AND shown = 1 AND target IS NULL ORDER BY position DESC LIMIT ?";
         let read = self.rows(room).all(sql, (key, at, NAMED as i64 + 1), tagged)?;
         // No message stands before its time, so those that are not named were all sent before this.
-        let named = read.get(NAMED).map_or(0, |(position, _)| position + 1);
+        let named = read.get(NAMED).map_or(0, |(position, _)| position.0 + 1);
         // Positions stay ahead after fast clocks, and the digests must reach what is sent from now on.
         let named = named.min(self.clock.wall().0);
         let sql = "SELECT min(sent_at) FROM posts INDEXED BY displaced
@@ -63,14 +63,14 @@ impl Timeline {
     }
 
     /// The position of the first message that is dated before that time, and was published after it.
-    pub fn first_retried(&self, room: RoomId, at: Stamp) -> Result<Option<u64>> {
+    pub fn first_retried(&self, room: RoomId, at: Stamp) -> Result<Option<Position>> {
         let sql = format!("SELECT min(position) {IN_SPAN}");
         let later = (self.room(room).key, integer(at.0), i64::MAX, integer(at.0));
-        Ok(self.rows(room).one(&sql, later, |row| unsigned(row, 0))?.flatten())
+        Ok(self.rows(room).one(&sql, later, |row| unsigned(row, 0))?.flatten().map(Position))
     }
 
     /// The position just before the first message that another timeline's `mark` does not cover.
-    pub fn locate(&self, room: RoomId, mark: &Mark, reader: AccountId) -> Result<u64> {
+    pub fn locate(&self, room: RoomId, mark: &Mark, reader: AccountId) -> Result<Position> {
         let sql = "SELECT position, id FROM posts INDEXED BY in_order
             WHERE room = ?1 AND position >= ?2 AND sent_at >= ?2 AND author != ?3
                 AND shown = 1 AND target IS NULL ORDER BY position LIMIT ?4";
@@ -81,7 +81,7 @@ impl Timeline {
         for (span, digest) in spans(mark.since).zip(&mark.digests).take(doubtful) {
             unread.extend(self.first_new(room, mark.since, &span, *digest, reader)?);
         }
-        Ok(unread.into_iter().min().map_or(self.room(room).end, |it| it.saturating_sub(1)))
+        Ok(unread.into_iter().min().map_or(self.room(room).end, |it| it - 1))
     }
 
     /// Short tags of the latest messages that the digests are of, but for retries, the latest first.
@@ -149,7 +149,7 @@ impl Timeline {
         span: &Range<i64>,
         old: (u32, u32),
         reader: AccountId,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<Position>> {
         let (count, sum) = self.digest(room, since, span)?;
         if (count, sum) == old {
             return Ok(None);
@@ -164,7 +164,7 @@ impl Timeline {
         if count.checked_sub(old.0) == Some(1) && all.iter().any(|it| it.0 == difference) {
             all.retain(|it| it.0 == difference);
         }
-        Ok(all.into_iter().filter_map(|it| it.1).min())
+        Ok(all.into_iter().filter_map(|it| it.1).min().map(Position))
     }
 }
 
@@ -187,6 +187,6 @@ fn pack(trail: &[u16]) -> impl Iterator<Item = (u32, u32)> {
         .map(move |it| (word(it, 0) | word(it, 1) << 16, word(it, 2) | word(it, 3) << 16))
 }
 
-fn tagged(row: &Row) -> Result<(u64, [u8; 4])> {
-    Ok((number(row, 0)?, Mark::tag(RecordId(MessageId(row.get(1)?)))))
+fn tagged(row: &Row) -> Result<(Position, [u8; 4])> {
+    Ok((Position(number(row, 0)?), Mark::tag(RecordId(MessageId(row.get(1)?)))))
 }

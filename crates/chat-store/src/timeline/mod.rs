@@ -31,7 +31,7 @@ use anyhow::{Context, Result, bail};
 use base::{MessageId, NodeId, Stamp};
 use clock::Clock;
 use rooms::record::Signed;
-use rooms::{Account, Message, RecordId, RoomId};
+use rooms::{Account, Message, Number, Position, RecordId, RoomId};
 use rusqlite::Row;
 
 pub use amendments::Outlived;
@@ -136,12 +136,12 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS knows_mentions (unused INTEGER);
 ";
 /// A later time counts as this one, in the year 2184, so that there is always a position above it.
-const LATEST: u64 = rooms::MAX_POSITION / 4 * 3;
+const LATEST: Position = Position(rooms::MAX_POSITION / 4 * 3);
 /// A run's first number is at least the time plus the file's random *shift*, which is below this. So
 /// JavaScript holds each number exactly, and a restored file does not give out the same ones again.
 const MAX_SHIFT: i64 = 1 << 52;
 /// In place of a number, for history that is to get one in its order.
-const AWAITED: u64 = i64::MAX as u64;
+const AWAITED: Number = Number(i64::MAX as u64);
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
 /// so it gives out none again that a power cut took, whatever the clock says.
 const UNSYNCED: u64 = 250_000;
@@ -159,19 +159,19 @@ pub struct Timeline {
     /// The millisecond in which a message was last placed, and the rooms that got one in it.
     just_placed: (u64, BTreeSet<RoomId>),
     /// The numbers that the last reviews gave out, the latest first.
-    reviews: VecDeque<RangeInclusive<u64>>,
+    reviews: VecDeque<RangeInclusive<Number>>,
     /// The last number that was given out, the last that was written, and the last that was synced.
-    number: u64,
-    saved: u64,
-    synced: u64,
+    number: Number,
+    saved: Number,
+    synced: Number,
     /// The next commit has something that no read could bring back, and so waits for the disk.
     pub must_sync: bool,
     /// This start has made the file.
     pub is_new: bool,
     /// The number at this start.
-    pub first: u64,
-    /// When the file was made.
-    pub born: u64,
+    pub first: Number,
+    /// The time at which the file was made. Only history from before that has a lower number.
+    pub born: Number,
     /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
     /// Those in which a message has come to outlive an edit or a reaction, since this was last emptied.
@@ -203,15 +203,15 @@ pub struct Room {
     /// The node had it before it had this file, so only cursors of another can have missed its history.
     is_inherited: bool,
     /// The highest position that it has given out.
-    pub end: u64,
+    pub end: Position,
     /// Its end when the node last dropped it. Clients may have been told of what lies up to there.
-    pub dropped: u64,
+    pub dropped: Position,
     /// The latest time of a message that it has placed.
     time: Stamp,
     /// The last number that it has given out, or that of the start.
-    pub number: u64,
+    pub number: Number,
     /// The last that it has given to its history since the start.
-    pub history_number: u64,
+    pub history_number: Number,
     /// Rises whenever what it shows changes, other than at its end.
     pub revision: u64,
 }
@@ -222,8 +222,8 @@ pub struct Kept {
     pub message: Message,
     pub is_shown: bool,
     /// Zero if no client is told of it.
-    pub number: u64,
-    pub position: Option<u64>,
+    pub number: Number,
+    pub position: Option<Position>,
     /// It stands below messages that were sent well after it.
     pub is_late: bool,
 }
@@ -246,7 +246,7 @@ impl Timeline {
         let Some([Some(born), Some(shift), last]) = database.one(sql, [], read)? else {
             bail!("it does not say when it was made");
         };
-        let first = last.map_or(0, |last| last + UNSYNCED + 1).max(now.0 + shift);
+        let first = Number(last.map_or(0, |last| last + UNSYNCED + 1).max(now.0 + shift));
         let sql = "SELECT id, key, has_history,
             last_position, (SELECT max(sent_at) FROM posts WHERE room = key),
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
@@ -256,9 +256,9 @@ impl Timeline {
             EXISTS (SELECT 1 FROM reviews WHERE room = key) FROM rooms";
         let read = |row: &Row| {
             let (key, has_history) = (row.get(1)?, row.get(2)?);
-            let end = unsigned(row, 3)?.unwrap_or(0);
+            let end = Position(unsigned(row, 3)?.unwrap_or(0));
             let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(now.0));
-            let dropped = unsigned(row, 6)?.unwrap_or(0);
+            let dropped = Position(unsigned(row, 6)?.unwrap_or(0));
             let room = Room { is_inherited: row.get(7)?, number: first, ..Room::default() };
             anyhow::Ok((
                 Room { key, has_history, end, dropped, time, ..room },
@@ -277,7 +277,7 @@ impl Timeline {
             number: first,
             is_new: last.is_none(),
             first,
-            born,
+            born: Number(born),
             has_nameless_room,
             ..Self::over(database, clock)
         };
@@ -307,13 +307,13 @@ impl Timeline {
             arrivals: arrivals::Arrivals::default(),
             imports: arrivals::Imports::default(),
             just_placed: Default::default(),
-            number: 0,
-            saved: 0,
-            synced: 0,
+            number: Number::ZERO,
+            saved: Number::ZERO,
+            synced: Number::ZERO,
             must_sync: false,
             is_new: false,
-            first: 0,
-            born: 0,
+            first: Number::ZERO,
+            born: Number::ZERO,
             unplaced: BTreeSet::new(),
             outliving: BTreeSet::new(),
             unindexed: BTreeSet::new(),
@@ -333,42 +333,47 @@ impl Timeline {
     }
 
     /// One that is above all that the account's rooms have, and all that is dated before now.
-    pub fn next_position(&self, account: &Account) -> u64 {
-        account.rooms.keys().map(|it| self.room(*it).end).fold(self.clock.wall().0, u64::max) + 1
+    pub fn next_position(&self, account: &Account) -> Position {
+        account
+            .rooms
+            .keys()
+            .map(|it| self.room(*it).end)
+            .fold(Position::at(self.clock.wall()), Position::max)
+            + 1
     }
 
-    pub fn number(&self) -> u64 {
+    pub fn number(&self) -> Number {
         self.number
     }
 
-    pub fn next_number(&mut self) -> u64 {
-        self.number += 1;
+    pub fn next_number(&mut self) -> Number {
+        self.number = self.number + 1;
         self.number
     }
 
     /// Whether this file knows of giving out `cursor`. If not, it has lost what was shown then.
-    pub fn has_given(&self, cursor: u64) -> Result<bool> {
+    pub fn has_given(&self, cursor: Number) -> Result<bool> {
         self.is_in_a_run(cursor, 0)
     }
 
     /// The same, or a power cut may have taken it. All that it has not passed then lies after it.
-    pub fn may_have_given(&self, cursor: u64) -> Result<bool> {
+    pub fn may_have_given(&self, cursor: Number) -> Result<bool> {
         self.is_in_a_run(cursor, UNSYNCED)
     }
 
     /// An earlier run may have gone so far `beyond` its last known number.
-    fn is_in_a_run(&self, cursor: u64, beyond: u64) -> Result<bool> {
+    fn is_in_a_run(&self, cursor: Number, beyond: u64) -> Result<bool> {
         if cursor >= self.first {
             return Ok(cursor <= self.number);
         }
         let sql = "SELECT last + ?2 >= ?1 FROM runs WHERE first <= ?1 ORDER BY first DESC";
-        let values = [cursor, beyond].map(integer);
+        let values = [cursor.0, beyond].map(integer);
         Ok(self.database.one(sql, values, |row| Ok(row.get(0)?))? == Some(true))
     }
 
     /// Whether `cursor` is where this file has stopped in the history of `room`.
-    pub fn has_number(&self, room: RoomId, cursor: u64) -> Result<bool> {
-        Ok(!self.since(room, cursor.saturating_sub(1), cursor, 1)?.is_empty())
+    pub fn has_number(&self, room: RoomId, cursor: Number) -> Result<bool> {
+        Ok(!self.since(room, cursor - 1, cursor, 1)?.is_empty())
     }
 
     pub fn is_synced(&self) -> bool {
@@ -400,7 +405,7 @@ impl Timeline {
 /// In 0.3.0 an imported account could push a room's positions to the last that there is, or close to it.
 /// Those messages are placed anew, so far below the bound that the room never reaches it again.
 fn take_back_wild_positions(database: &Database) -> Result<()> {
-    let bound = LATEST.midpoint(rooms::MAX_POSITION);
+    let bound = LATEST.0.midpoint(rooms::MAX_POSITION);
     let is_wild = format!("max(last_position, dropped) BETWEEN {bound} AND {}", i64::MAX);
     let posts = format!("position > {LATEST} AND +room IN (SELECT key FROM rooms WHERE {is_wild})");
     [
@@ -441,8 +446,8 @@ fn kept(room: RoomId, row: &Row) -> Result<Kept> {
             published,
         },
         is_shown: row.get(3)?,
-        number: unsigned(row, 4)?.unwrap_or(0),
-        position: unsigned(row, 5)?,
+        number: Number(unsigned(row, 4)?.unwrap_or(0)),
+        position: unsigned(row, 5)?.map(Position),
         is_late: row.get(6)?,
     })
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
 use rooms::record::{Byline, Ids};
-use rooms::{AccountId, RecordId, RoomId, Scope};
+use rooms::{AccountId, Number, Position, RecordId, RoomId, Scope};
 use rusqlite::{Params, Row};
 
 use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number, unsigned};
@@ -30,7 +30,7 @@ pub enum Direction {
 }
 
 /// A post's number, its room and its [row](Timeline::row).
-pub type Numbered = (u64, RoomId, i64);
+pub type Numbered = (Number, RoomId, i64);
 
 impl Timeline {
     /// Whether or not it is shown.
@@ -52,12 +52,12 @@ impl Timeline {
     }
 
     /// The message that has this position.
-    pub fn at(&self, room: RoomId, position: u64) -> Result<Kept> {
+    pub fn at(&self, room: RoomId, position: Position) -> Result<Kept> {
         self.shown_at(room, position)?.context(Damaged(room))
     }
 
     /// The same, for one that may have gone since.
-    pub fn shown_at(&self, room: RoomId, position: u64) -> Result<Option<Kept>> {
+    pub fn shown_at(&self, room: RoomId, position: Position) -> Result<Option<Kept>> {
         let place = (integer(position), self.room(room).key);
         self.find(room, "WHERE position = ? AND +room = ? AND shown", place)
     }
@@ -70,9 +70,9 @@ impl Timeline {
     pub fn walk(
         &self,
         room: RoomId,
-        positions: Range<u64>,
+        positions: Range<Position>,
         direction: Direction,
-        mut take: impl FnMut(u64, AccountId) -> bool,
+        mut take: impl FnMut(Position, AccountId) -> bool,
     ) -> Result<()> {
         let order = if direction == Direction::Older { "DESC" } else { "ASC" };
         let sql = format!(
@@ -85,7 +85,13 @@ impl Timeline {
     }
 
     /// How many shown messages lie after a position and are by none of `except`, up to `most`.
-    pub fn count(&self, room: RoomId, after: u64, except: &[AccountId], most: u32) -> Result<u32> {
+    pub fn count(
+        &self,
+        room: RoomId,
+        after: Position,
+        except: &[AccountId],
+        most: u32,
+    ) -> Result<u32> {
         let condition = match except {
             [_] => "author != unhex(?3 ->> 0)",
             _ => "author NOT IN (SELECT unhex(value) FROM json_each(?3))",
@@ -102,24 +108,24 @@ impl Timeline {
     pub fn since(
         &self,
         room: RoomId,
-        after: u64,
-        through: u64,
+        after: Number,
+        through: Number,
         most: usize,
-    ) -> Result<Vec<(u64, i64)>> {
+    ) -> Result<Vec<(Number, i64)>> {
         let sql = "SELECT number, rowid FROM posts WHERE room = ? AND number > ? AND number <= ?
             ORDER BY number LIMIT ?";
         let range = (self.room(room).key, integer(after), integer(through), most as i64);
-        self.rows(room).all(sql, range, |row| Ok((number(row, 0)?, row.get(1)?)))
+        self.rows(room).all(sql, range, |row| Ok((Number(number(row, 0)?), row.get(1)?)))
     }
 
     /// The same for several rooms, and the number up to which that is all.
     pub fn since_in(
         &self,
         rooms: &[RoomId],
-        after: u64,
-        through: u64,
+        after: Number,
+        through: Number,
         most: usize,
-    ) -> Result<(Vec<Numbered>, u64)> {
+    ) -> Result<(Vec<Numbered>, Number)> {
         self.merge(rooms, after, through, most, |room, through| {
             self.since(room, after, through, most)
         })
@@ -128,11 +134,11 @@ impl Timeline {
     pub(super) fn merge(
         &self,
         rooms: &[RoomId],
-        after: u64,
-        mut through: u64,
+        after: Number,
+        mut through: Number,
         most: usize,
-        since: impl Fn(RoomId, u64) -> Result<Vec<(u64, i64)>>,
-    ) -> Result<(Vec<Numbered>, u64)> {
+        since: impl Fn(RoomId, Number) -> Result<Vec<(Number, i64)>>,
+    ) -> Result<(Vec<Numbered>, Number)> {
         let mut found = Vec::new();
         for &room in rooms.iter().filter(|room| self.room(**room).number > after) {
             let numbers = since(room, through)?;
@@ -213,20 +219,20 @@ impl Timeline {
     }
 
     /// The position of the last shown message that has no later number than this.
-    pub fn end_at(&self, room: RoomId, number: u64) -> Result<u64> {
+    pub fn end_at(&self, room: RoomId, number: Number) -> Result<Position> {
         let sql = "SELECT position, author FROM posts INDEXED BY in_order
             WHERE room = ? AND position > 0 AND shown = 1 AND target IS NULL AND ifnull(number, 0) <= ?
             ORDER BY position DESC LIMIT 1";
         let last = self.rows(room).one(sql, (self.room(room).key, integer(number)), place)?;
-        Ok(last.map_or(0, |it| it.0))
+        Ok(last.map_or(Position::ZERO, |it| it.0))
     }
 
     /// The lowest of those of these posts that are shown.
-    pub fn first_number(&self, room: RoomId, posts: &Ids) -> Result<Option<u64>> {
+    pub fn first_number(&self, room: RoomId, posts: &Ids) -> Result<Option<Number>> {
         let sql = "SELECT min(number) FROM json_each(?) CROSS JOIN posts INDEXED BY by_id
             WHERE room = ? AND posts.id = unhex(value) AND shown";
         let values = (serde_json::to_string(posts)?, self.room(room).key);
-        Ok(self.rows(room).one(sql, values, |row| unsigned(row, 0))?.flatten())
+        Ok(self.rows(room).one(sql, values, |row| unsigned(row, 0))?.flatten().map(Number))
     }
 
     /// The text that a message has now, and whether that is an edit's.
@@ -319,6 +325,6 @@ impl Kept {
 }
 
 /// Reads a position and an author.
-pub(super) fn place(row: &Row) -> Result<(u64, AccountId)> {
-    Ok((number(row, 0)?, AccountId(NodeId(row.get(1)?))))
+pub(super) fn place(row: &Row) -> Result<(Position, AccountId)> {
+    Ok((Position(number(row, 0)?), AccountId(NodeId(row.get(1)?))))
 }

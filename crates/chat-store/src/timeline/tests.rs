@@ -38,7 +38,7 @@ pub(super) fn find(timeline: &Timeline, words: &str) -> usize {
         count += 1;
         true
     };
-    timeline.search(ROOM, &Query::parse(words), 0..u64::MAX, counts).unwrap();
+    timeline.search(ROOM, &Query::parse(words), Position::ZERO..Position::MAX, counts).unwrap();
     count
 }
 
@@ -96,10 +96,12 @@ fn history_from_before_the_file_is_news_only_to_a_cursor_from_before_it_was_sent
             .keep(ROOM, post(1, hours * HOUR, Content::Text("old".into())), true, true)
             .unwrap();
     }
-    let news = |after| timeline.since(ROOM, after, u64::MAX, 9).unwrap().len();
+    let news = |after| timeline.since(ROOM, after, Number::MAX, 9).unwrap().len();
     let lost = (clock::wall_clock() - 2 * HOUR).0;
-    assert_eq!([news(0), news(lost), news(timeline.first)], [2, 1, 0]);
-    assert!(!timeline.has_given(lost).unwrap() && timeline.has_given(timeline.first).unwrap());
+    assert_eq!([news(Number::ZERO), news(Number(lost)), news(timeline.first)], [2, 1, 0]);
+    assert!(
+        !timeline.has_given(Number(lost)).unwrap() && timeline.has_given(timeline.first).unwrap()
+    );
 }
 
 #[test]
@@ -230,7 +232,7 @@ fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() 
 
     let mut timeline = Timeline::open(&path, Clock::machine()).unwrap();
     take(&mut timeline, 5);
-    assert_eq!(timeline.since(ROOM, lost, u64::MAX, 9).unwrap().len(), 5);
+    assert_eq!(timeline.since(ROOM, lost, Number::MAX, 9).unwrap().len(), 5);
     assert!(!timeline.has_given(lost).unwrap());
 }
 
@@ -271,8 +273,15 @@ fn a_power_cut_that_takes_all_that_is_unsynced_has_no_number_given_twice() {
     std::fs::File::options().write(true).open(log).unwrap().set_len(synced).unwrap();
     let told: u64 = std::fs::read_to_string(told).unwrap().parse().unwrap();
     let timeline = Timeline::open(&path, stopped_at(NOW)).unwrap();
-    assert!(timeline.first > told, "it gives out {} numbers again", told - timeline.first);
-    assert!(timeline.may_have_given(told).unwrap() && !timeline.has_given(told).unwrap());
+    assert!(
+        timeline.first > Number(told),
+        "it gives out {} numbers again",
+        told - timeline.first.0
+    );
+    assert!(
+        timeline.may_have_given(Number(told)).unwrap()
+            && !timeline.has_given(Number(told)).unwrap()
+    );
 }
 
 fn text(age: Duration, words: &str) -> Message {
@@ -281,7 +290,7 @@ fn text(age: Duration, words: &str) -> Message {
 
 /// The texts that have numbers after `cursor`, in that order.
 fn news(timeline: &Timeline, cursor: u64) -> Vec<String> {
-    let rows = timeline.since(ROOM, cursor, timeline.number(), 99).unwrap().into_iter();
+    let rows = timeline.since(ROOM, Number(cursor), timeline.number(), 99).unwrap().into_iter();
     rows.filter_map(|it| timeline.text(&timeline.row(ROOM, it.1).unwrap()).unwrap().0).collect()
 }
 
@@ -305,7 +314,7 @@ fn what_a_room_that_is_newer_than_the_file_brings_is_news_whatever_its_age() {
     timeline.keep(ROOM, text(HOUR, "with the request"), true, true).unwrap();
     timeline.end_history(ROOM).unwrap();
     timeline.place(ROOM).unwrap();
-    assert_eq!(news(&timeline, timeline.first), ["with the request"]);
+    assert_eq!(news(&timeline, timeline.first.0), ["with the request"]);
 }
 
 #[test]
@@ -354,7 +363,7 @@ fn a_room_has_positions_left_after_the_last_time_and_after_a_file_that_used_them
     }
     timeline.place(ROOM).unwrap();
     assert_eq!(find(&timeline, "word"), 4);
-    assert!(timeline.room(ROOM).end < rooms::MAX_POSITION);
+    assert!(timeline.room(ROOM).end < Position(rooms::MAX_POSITION));
 }
 
 #[test]
@@ -400,7 +409,7 @@ fn a_room_with_a_few_positions_left_is_placed_anew_only_once() {
         timeline.place(ROOM).unwrap();
     }
     assert_eq!(find(&timeline, "word"), 10);
-    assert!(timeline.room(ROOM).end < rooms::MAX_POSITION);
+    assert!(timeline.room(ROOM).end < Position(rooms::MAX_POSITION));
 }
 
 fn say(timeline: &mut Timeline, text: String) -> RecordId {
@@ -414,7 +423,8 @@ fn look_up(timeline: &mut Timeline, words: &str, limit: usize, most_looks: usize
     while timeline.index_next().unwrap() {}
     timeline.commit().unwrap();
     let (query, looks) = (Query::parse(words), std::cell::Cell::new(0));
-    let lookup = Lookup { query, rooms: vec![ROOM], except: [].into(), before: u64::MAX, limit };
+    let lookup =
+        Lookup { query, rooms: vec![ROOM], except: [].into(), before: Position::MAX, limit };
     let must_end = move || looks.replace(looks.get() + 1) > most_looks;
     timeline.look_up(lookup.into(), must_end)().unwrap().map(|it| it.len())
 }
@@ -456,7 +466,9 @@ fn a_flood_of_long_messages_is_indexed_later_as_it_then_stands_even_after_a_rest
     assert_eq!([find(&timeline, "seed"), find(&timeline, "bean")], [1, 1]);
     let (ada, mut mentions) = (rooms::text::Mention::Name("ada".into()), BTreeSet::new());
     let query = Query::mentioning([(ada, ALWAYS)].into());
-    timeline.search(ROOM, &query, 0..u64::MAX, |it, _| mentions.insert(it)).unwrap();
+    timeline
+        .search(ROOM, &query, Position::ZERO..Position::MAX, |it, _| mentions.insert(it))
+        .unwrap();
     assert_eq!(mentions.len(), 3);
     timeline.commit().unwrap();
     drop(timeline);
@@ -547,7 +559,7 @@ fn a_large_backlog_is_placed_in_parts_and_by_its_times() {
     while timeline.unplaced.contains(&ROOM) {
         timeline.place(ROOM).unwrap();
     }
-    let rows = timeline.since(ROOM, 0, timeline.number(), 9999).unwrap().into_iter();
+    let rows = timeline.since(ROOM, Number::ZERO, timeline.number(), 9999).unwrap().into_iter();
     let times = Vec::from_iter(rows.map(|it| timeline.row(ROOM, it.1).unwrap().message.sent_at));
     assert!(times.len() == 1500 && times.is_sorted());
 }
@@ -569,7 +581,7 @@ fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
 
     let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
     timeline.keep(ROOM, all[0].clone(), true, true).unwrap();
-    assert_eq!(timeline.room(ROOM).end, all[0].sent_at.0);
+    assert_eq!(timeline.room(ROOM).end, Position(all[0].sent_at.0));
     while timeline.sweep().unwrap() {}
     assert_eq!((find(&timeline, "x"), rows(&timeline)), (1, (1, 1)));
 }
@@ -607,7 +619,7 @@ fn a_reply_is_found_though_an_earlier_release_has_indexed_it() {
         found.push(id);
         true
     };
-    timeline.walk_replies(&question, u64::MAX, take).unwrap();
+    timeline.walk_replies(&question, Position::MAX, take).unwrap();
     assert_eq!(found, [id]);
 }
 
@@ -639,7 +651,9 @@ fn mentions_that_an_earlier_release_did_not_index_are_counted() {
         count += 1;
         true
     };
-    timeline.search(ROOM, &Query::mentioning(aliases.collect()), 0..u64::MAX, take).unwrap();
+    timeline
+        .search(ROOM, &Query::mentioning(aliases.collect()), Position::ZERO..Position::MAX, take)
+        .unwrap();
     assert_eq!(count, 3);
     assert!(timeline.room(ROOM).revision > revision, "a count from before is kept");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use base::Stamp;
 use rooms::record::{Amendment, Content, Ids};
-use rooms::{AccountId, Message, RecordId, RoomId, text};
+use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, text};
 
 use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
 
@@ -47,8 +47,9 @@ impl Timeline {
                 .map(drop);
         }
         self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", key)?;
-        let position =
-            (!room.has_history).then(|| self.take_position(id, 0, *sent_at)).transpose()?;
+        let position = (!room.has_history)
+            .then(|| self.take_position(id, Position::ZERO, *sent_at))
+            .transpose()?;
         let amendment = post.body.content.amendment();
         let row = self.database.insert(
             "INSERT INTO posts
@@ -65,11 +66,19 @@ impl Timeline {
         )?;
         let is_message = amendment.is_none();
         self.note_lifetime(id, &message)?;
-        let kept = Kept { row, room: id, message, is_shown, number: 0, position, is_late: false };
+        let kept = Kept {
+            row,
+            room: id,
+            message,
+            is_shown,
+            number: Number::ZERO,
+            position,
+            is_late: false,
+        };
         let is_news = if is_shown { self.show(&kept)? } else { is_message };
         // No two files number history alike, so that each knows its own cursors.
-        let offset = OVERLAP.as_micros() as u64 + self.born % 1_000_000;
-        match position.map(|it| it + offset) {
+        let offset = OVERLAP.as_micros() as u64 + self.born.0 % 1_000_000;
+        match position.map(|it| Number(it.0 + offset)) {
             _ if !is_news => Ok(()),
             // Only a cursor from before this file can have missed it.
             Some(number) if is_shown && number < self.born && (room.is_inherited || !is_told) => {
@@ -87,7 +96,7 @@ impl Timeline {
 
     /// Has clients told of these posts of the history. Returns the positions and authors of the messages that keep
     /// their places. None does if some of the rest stands after one, since no read mark could then part them.
-    pub fn take_for_news(&mut self, id: RoomId, posts: &Ids) -> Result<Vec<(u64, AccountId)>> {
+    pub fn take_for_news(&mut self, id: RoomId, posts: &Ids) -> Result<Vec<(Position, AccountId)>> {
         let mut places = Vec::new();
         for post in posts {
             let Some(kept) = self.post(id, *post)? else { continue };
@@ -99,7 +108,7 @@ impl Timeline {
         }
         let Some(first) = places.iter().map(|it| it.0).min() else { return Ok(places) };
         let count = places.len() as u32;
-        if self.count(id, first.saturating_sub(1), &[], count + 1)? > count {
+        if self.count(id, first - 1, &[], count + 1)? > count {
             self.room_mut(id)?.revision += 1;
             for (position, _) in places.drain(..) {
                 let sql = "UPDATE posts SET position = NULL, number = NULL WHERE position = ?";
@@ -121,7 +130,7 @@ impl Timeline {
         let room = self.room_mut(id)?;
         if !std::mem::replace(&mut room.has_history, true) {
             // Its counts have grown without a number.
-            if room.end > 0 {
+            if room.end > Position::ZERO {
                 self.number_in(id)?;
             }
             self.unsaved.insert(id);
@@ -165,16 +174,16 @@ impl Timeline {
 
     /// IRC names a place by its millisecond, so one that may have been shown takes no more. An end that
     /// is ahead of the clock moves on at the clock's pace at most, or a busy room's would run away.
-    fn floor(&mut self, id: RoomId) -> u64 {
-        let (next, now) = ((self.room(id).end + 1).next_multiple_of(1000), self.clock.wall().0);
+    fn floor(&mut self, id: RoomId) -> Position {
+        let (next, now) = ((self.room(id).end.0 + 1).next_multiple_of(1000), self.clock.wall().0);
         if self.just_placed.0 != now / 1000 {
             self.just_placed = (now / 1000, Default::default());
         }
-        if self.just_placed.1.insert(id) || next <= now { next } else { 0 }
+        Position(if self.just_placed.1.insert(id) || next <= now { next } else { 0 })
     }
 
     fn append(&mut self, id: RoomId, rows: &[i64]) -> Result<Stamp> {
-        let floor = if rows.is_empty() { 0 } else { self.floor(id) };
+        let floor = if rows.is_empty() { Position::ZERO } else { self.floor(id) };
         let mut earliest = Stamp::MAX;
         for &row in rows {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
@@ -240,8 +249,8 @@ impl Timeline {
 
     /// One close to `sent_at`, and from `lowest` up, that no post of any room has. So it can name a row of
     /// the index.
-    fn take_position(&mut self, id: RoomId, lowest: u64, sent_at: Stamp) -> Result<u64> {
-        let wanted = sent_at.0.min(LATEST).max(lowest);
+    fn take_position(&mut self, id: RoomId, lowest: Position, sent_at: Stamp) -> Result<Position> {
+        let wanted = Position::at(sent_at).min(LATEST).max(lowest);
         let (mut position, mut spread) = (wanted, 1);
         while !self.vacate(position)? {
             // Steps of one would let a flood of equal times cost its square.
@@ -261,13 +270,13 @@ impl Timeline {
         self.set_number(kept.row, number)
     }
 
-    fn set_number(&self, row: i64, number: u64) -> Result<()> {
+    fn set_number(&self, row: i64, number: Number) -> Result<()> {
         self.database
             .write("UPDATE posts SET number = ? WHERE rowid = ?", (integer(number), row))
             .map(drop)
     }
 
-    pub(super) fn number_in(&mut self, id: RoomId) -> Result<u64> {
+    pub(super) fn number_in(&mut self, id: RoomId) -> Result<Number> {
         let number = self.next_number();
         self.news.insert(id);
         let room = self.room_mut(id)?;

@@ -7,13 +7,13 @@ use std::ops::Range;
 use anyhow::Result;
 use chat_store::timeline::{ALWAYS, Aliases, Timeline};
 use rooms::text::Mention;
-use rooms::{Account, AccountId};
+use rooms::{Account, AccountId, Position};
 
 use super::Accounts;
 use crate::host::Driver;
 use crate::tables::Table;
 
-const ALIASES: Table<AccountId, Vec<(Mention, Range<u64>)>> = Table::new("aliases");
+const ALIASES: Table<AccountId, Vec<(Mention, Range<Position>)>> = Table::new("aliases");
 
 impl Accounts {
     pub fn load_aliases(&mut self, driver: &Driver, timeline: &Timeline) -> Result<()> {
@@ -100,7 +100,12 @@ fn always(names: BTreeSet<Mention>) -> Aliases {
     names.into_iter().map(|it| (it, ALWAYS)).collect()
 }
 
-fn follow(old: &Aliases, names: BTreeSet<Mention>, nick: Option<Mention>, now: u64) -> Aliases {
+fn follow(
+    old: &Aliases,
+    names: BTreeSet<Mention>,
+    nick: Option<Mention>,
+    now: Position,
+) -> Aliases {
     let mut new = always(names);
     if let Some(nick) = nick {
         let start = old.get(&nick).filter(|it| **it != ALWAYS).map_or(now, |it| it.start);

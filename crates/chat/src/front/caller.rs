@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use client::{Code, Refusal, invalid};
 use push::Target;
+use rooms::Number;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use sessions::{REQUEST_COST, Session, clock};
@@ -147,8 +148,8 @@ impl Caller {
     /// Waits until there is news after the cursor `after`, asking with `call`.
     pub async fn await_updates(
         &self,
-        mut after: u64,
-        call: impl Fn(u64) -> Call,
+        mut after: Number,
+        call: impl Fn(Number) -> Call,
     ) -> Result<Updates, Refusal> {
         let mut bell = self.chat.setup.locals.bell(&self.user.key).subscribe();
         loop {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use chat_store::timeline::Kept;
 use client::Id;
 use client::notifications::{Notification, Subject};
-use rooms::{Account, AccountId, Level, RecordId, RoomId};
+use rooms::{Account, AccountId, Level, Number, Position, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use super::Notifier;
@@ -23,10 +23,10 @@ const MAX_POSTS: usize = 32;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
     /// The timeline's number.
-    pub cursor: u64,
+    pub cursor: Number,
     /// Where it was as it began to pass each room that was closed to its account.
     #[serde(default)]
-    passed: BTreeMap<RoomId, u64>,
+    passed: BTreeMap<RoomId, Number>,
     /// Those that it has had, or that were there before it.
     invitations: BTreeSet<RecordId>,
     /// The notification that was tried last, and how often it has failed.
@@ -65,7 +65,7 @@ impl Notifier {
         }
         let floor = |id: &RoomId| {
             let room = model.messages.timeline.room(*id);
-            let end = if room.has_history { room.end } else { model.clock().wall().0 };
+            let end = if room.has_history { room.end } else { Position::at(model.clock().wall()) };
             (*id, subscriber.floors.get(id).copied().unwrap_or(end))
         };
         subscriber.floors = account.rooms.keys().map(floor).collect();
@@ -79,7 +79,7 @@ impl Notifier {
         model: &Model,
         account: AccountId,
         room: RoomId,
-        end: u64,
+        end: Position,
     ) -> Result<()> {
         if let Some(subscriber) = self.subscribers.get_mut(&account)
             && subscriber.floors.get(&room) > Some(&end)
@@ -96,8 +96,8 @@ impl Notifier {
         model: &Model,
         account: AccountId,
         room: RoomId,
-        number: u64,
-        end: u64,
+        number: Number,
+        end: Position,
     ) -> Result<()> {
         let Self { subscribers, active, .. } = self;
         for id in subscribers.get(&account).into_iter().flat_map(|it| &it.subscriptions) {
@@ -115,7 +115,7 @@ impl Notifier {
         &self,
         view: View,
         progress: &mut Progress,
-        through: u64,
+        through: Number,
     ) -> Result<Option<Notification>> {
         if let Some(invitation) = self.next_invitation(view, progress) {
             return Ok(Some(invitation));
@@ -142,8 +142,8 @@ impl Notifier {
         &self,
         view: View,
         rooms: &[RoomId],
-        cursor: &mut u64,
-        through: u64,
+        cursor: &mut Number,
+        through: Number,
     ) -> Result<Option<Notification>> {
         let (posts, end) = view.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
         for (number, room, row) in posts {

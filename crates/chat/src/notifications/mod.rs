@@ -23,7 +23,7 @@ use base::Instant;
 use client::Refusal;
 use client::notifications::SubscriptionId;
 use push::{Notifications, Target, Vapid};
-use rooms::{AccountId, RoomId};
+use rooms::{AccountId, Number, Position, RoomId};
 use serde::{Deserialize, Serialize};
 use users::{Id, RateLimit, Subject, User, hash};
 
@@ -58,9 +58,9 @@ struct Subscription {
 struct Subscriber {
     subscriptions: BTreeSet<SubscriptionId>,
     /// The position in each room up to which nothing notifies, though it may be unread.
-    floors: BTreeMap<RoomId, u64>,
+    floors: BTreeMap<RoomId, Position>,
     /// The same for messages with no mention, in rooms whose level has been raised.
-    plain_floors: BTreeMap<RoomId, u64>,
+    plain_floors: BTreeMap<RoomId, Position>,
     rate: RateLimit,
 }
 
@@ -70,10 +70,10 @@ struct Active {
     user: Arc<User>,
     progress: Progress,
     /// The cursor that is on disk, and since when.
-    saved: u64,
+    saved: Number,
     saved_at: Instant,
     /// The number up to which it is being served.
-    through: u64,
+    through: Number,
     state: State,
     /// Of its last try.
     problem: Option<String>,

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use client::notifications::SubscriptionId;
-use rooms::{AccountId, Level, RoomId};
+use rooms::{AccountId, Level, Position, RoomId};
 
 use super::Subscription;
 use super::choice::Progress;
@@ -17,5 +17,5 @@ pub const VAPID_KEY: Table<(), Vec<u8>> = Table::new("vapid_key");
 pub const LEVELS: Table<AccountId, BTreeMap<RoomId, Level>> = Table::new("levels");
 /// In the timeline.
 pub const PROGRESS: Table<SubscriptionId, Progress> = Table::new("notified");
-pub const FLOORS: Table<AccountId, BTreeMap<RoomId, u64>> = Table::new("floors");
-pub const PLAIN_FLOORS: Table<AccountId, BTreeMap<RoomId, u64>> = Table::new("plain_floors");
+pub const FLOORS: Table<AccountId, BTreeMap<RoomId, Position>> = Table::new("floors");
+pub const PLAIN_FLOORS: Table<AccountId, BTreeMap<RoomId, Position>> = Table::new("plain_floors");

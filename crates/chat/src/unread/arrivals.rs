@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use base::Stamp;
-use rooms::{AccountId, Entered, Kind, RecordId, RoomId};
+use rooms::{AccountId, Entered, Kind, Number, Position, RecordId, RoomId};
 
 use super::Unread;
 use super::marks::mark;
@@ -15,13 +15,13 @@ use crate::model::Model;
 pub struct Asked {
     pub time: Stamp,
     /// The timeline's.
-    pub number: u64,
+    pub number: Number,
 }
 
 /// How a room's history has ended.
 pub struct History {
     /// For each member, the position after which all is news.
-    pub ends: Vec<(AccountId, u64)>,
+    pub ends: Vec<(AccountId, Position)>,
     /// The posts that came while it was read.
     news: BTreeSet<RecordId>,
 }
@@ -41,7 +41,7 @@ impl Unread {
         let end = timeline.room(room).end;
         let end_for = |account| {
             let unread = places.iter().filter(|(_, author)| *author != account);
-            unread.map(|(position, _)| position.saturating_sub(1)).min().unwrap_or(end)
+            unread.map(|(position, _)| *position - 1).min().unwrap_or(end)
         };
         timeline.end_history(room)?;
         let ends = Vec::from_iter(model.driver.joined(room).map(|it| (it, end_for(it))));
@@ -84,7 +84,7 @@ impl Unread {
             return Ok(false);
         };
         let end = model.messages.timeline.end_at(room, asked.number)?;
-        if at.0 < end {
+        if Position::at(at) < end {
             self.start_mark(model, account, room, end)?;
         }
         Ok(true)
@@ -98,7 +98,7 @@ impl Unread {
         account: AccountId,
         room: RoomId,
         asked: Asked,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<Position>> {
         if joined_since(model, account, room, asked).is_none()
             || !self.backlogs.remove(&(room, account))
         {
@@ -156,15 +156,18 @@ impl Unread {
         self.backlogs.insert((room, account));
         match mark(model, account, room) {
             None if let Some(unread) = model.messages.timeline.first_retried(room, at)? => {
-                self.replace_mark(model, account, room, unread.saturating_sub(1).min(at.0))
+                self.replace_mark(model, account, room, (unread - 1).min(Position::at(at)))
             }
             // 0.3.0 named a file by its birth, and left a mark from before a later join in place.
-            Some(mark) if mark.timeline == model.messages.timeline.born && mark.position < at.0 => {
+            Some(mark)
+                if mark.timeline == model.messages.timeline.born
+                    && mark.position < Position::at(at) =>
+            {
                 self.replace_mark(
                     model,
                     account,
                     room,
-                    model.messages.timeline.room(room).end.min(at.0),
+                    model.messages.timeline.room(room).end.min(Position::at(at)),
                 )
             }
             _ => Ok(()),
@@ -183,7 +186,7 @@ impl Unread {
         });
         for room in Vec::from_iter(accepted.map(|it| *it.0)) {
             self.arrive(model, id, room)?;
-            model.messages.timeline.pass(room, id, 0)?;
+            model.messages.timeline.pass(room, id, Number::ZERO)?;
             model.messages.timeline.make_up(room, id)?;
         }
         Ok(())

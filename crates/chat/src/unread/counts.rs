@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use chat_store::timeline::Query;
-use rooms::{AccountId, RoomId};
+use rooms::{AccountId, Number, Position, RoomId};
 
 use crate::answer::{MAX_UNREAD, Unread};
 use crate::view::View;
@@ -18,9 +18,9 @@ struct Tally {
     counts: Unread,
     /// The room's, as it was counted.
     revision: u64,
-    end: u64,
+    end: Position,
     /// The timeline's number at which the mark last moved.
-    marked: u64,
+    marked: Number,
 }
 
 impl Counts {
@@ -41,7 +41,7 @@ impl Counts {
             counts.unread +=
                 view.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
             let query = Query::mentioning(view.aliases());
-            view.timeline.search(id, &query, counted + 1..u64::MAX, |_, author| {
+            view.timeline.search(id, &query, counted + 1..Position::MAX, |_, author| {
                 counts.mentions =
                     MAX_UNREAD.min(counts.mentions + u32::from(!except.contains(&author)));
                 counts.mentions < MAX_UNREAD
@@ -52,11 +52,11 @@ impl Counts {
     }
 
     /// The timeline's number at which the mark last moved.
-    pub fn marked(&self, account: AccountId, room: RoomId) -> u64 {
+    pub fn marked(&self, account: AccountId, room: RoomId) -> Number {
         self.0.get(&account).and_then(|it| it.get(&room)).map(|it| it.marked).unwrap_or_default()
     }
 
-    pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: u64) {
+    pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: Number) {
         self.tally(account, room).marked = number;
     }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chat_store::timeline::Direction;
-use rooms::{AccountId, Error, Mark, RoomId};
+use rooms::{AccountId, Error, Mark, Position, RoomId};
 
 use super::Unread;
 use crate::answer;
@@ -40,7 +40,7 @@ impl Unread {
         model: &mut Model,
         account: AccountId,
         room: RoomId,
-        position: u64,
+        position: Position,
     ) -> Result<()> {
         model.driver.mark_read(
             account,
@@ -58,10 +58,10 @@ impl Unread {
         model: &mut Model,
         account: AccountId,
         room: RoomId,
-        position: u64,
+        position: Position,
     ) -> Result<()> {
         let (at, mut differs) =
-            (model.driver.account(account).map_or(0, |it| it.mark(room)), false);
+            (model.driver.account(account).map_or(Position::ZERO, |it| it.mark(room)), false);
         let between = at.min(position) + 1..at.max(position) + 1;
         model.messages.timeline.walk(room, between, Direction::Newer, |_, author| {
             differs = author != account;
@@ -106,10 +106,10 @@ impl Unread {
             return Ok(());
         }
         for account in Vec::from_iter(model.driver.joined(room)) {
-            let read = model.driver.account(account).map_or(0, |it| it.mark(room));
+            let read = model.driver.account(account).map_or(Position::ZERO, |it| it.mark(room));
             match mark(model, account, room) {
                 None if self.entries.contains_key(&(room, account)) => {}
-                None if sent_at.0 <= read => {
+                None if Position::at(sent_at) <= read => {
                     self.replace_mark(model, account, room, read.min(end))?
                 }
                 Some(mark)
@@ -128,7 +128,7 @@ impl Unread {
         model: &mut Model,
         account: AccountId,
         room: RoomId,
-        position: u64,
+        position: Position,
     ) -> Result<()> {
         model.driver.save_marks_soon();
         self.set_mark(model, account, room, position)

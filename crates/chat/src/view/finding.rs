@@ -6,7 +6,7 @@ use std::ops::Range;
 use chat_store::timeline::Kept;
 use client::{Code, Refusal, invalid};
 use rooms::file::Piece;
-use rooms::{AccountId, Action, Error, MAX_ROOMS, RecordId, Request, RoomId};
+use rooms::{AccountId, Action, Error, MAX_ROOMS, Position, RecordId, Request, RoomId};
 
 use super::View;
 use crate::failure::Failure;
@@ -46,17 +46,17 @@ impl View<'_> {
     }
 
     /// What came before a post lies below the start of this, and what came after it from the end on.
-    pub fn find_position(&self, room: RoomId, name: &str) -> Result<Range<u64>, Failure> {
+    pub fn find_position(&self, room: RoomId, name: &str) -> Result<Range<Position>, Failure> {
         let post = self.timeline.post(room, self.find_message(room, name)?)?;
         let Kept { message, position, number, .. } = post.ok_or_else(|| missing(room))?;
         if message.post.body.content.amendment().is_none() {
             // One that was deleted before it came has no position, and would have stood at its time.
-            let position = position.unwrap_or(message.sent_at.0);
-            return Ok(position..position.saturating_add(1));
+            let position = position.unwrap_or(Position::at(message.sent_at));
+            return Ok(position..position + 1);
         }
         // An edit or a reaction was told at the end of the room. It may have had a new number since.
         let end = self.timeline.end_at(room, number)? + 1;
-        Ok(end..end.min(message.sent_at.0))
+        Ok(end..end.min(Position::at(message.sent_at)))
     }
 
     /// One that the account's pages have.

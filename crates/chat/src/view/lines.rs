@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use chat_store::timeline::Kept;
+use rooms::Position;
 use rooms::record::Content;
 
 use super::View;
@@ -23,7 +24,7 @@ impl View<'_> {
         let from = from.filter(|it| it.message == message);
         let most = from.map_or_else(|| self.most_lines(kept), |it| Ok(it.most))?;
         let mut next =
-            from.unwrap_or(Unfinished { message, most, amendments: 0, replies: u64::MAX });
+            from.unwrap_or(Unfinished { message, most, amendments: 0, replies: Position::MAX });
         let (mut texts, mut quotes) = (Vec::new(), Vec::new());
         if from.is_none() {
             texts.push(Origin::Message(message));

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chat_store::timeline::Kept;
-use rooms::{RecordId, RoomId, text};
+use rooms::{Position, RecordId, RoomId, text};
 use sessions::MESSAGE_OVERHEAD;
 
 use super::View;
@@ -27,7 +27,7 @@ impl View<'_> {
         let (text, edited) = self.timeline.text(kept)?;
         let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
         let is_called = || {
-            let (aliases, at) = (self.aliases(), kept.position.unwrap_or(sent_at.0));
+            let (aliases, at) = (self.aliases(), kept.position.unwrap_or(Position::at(*sent_at)));
             mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
         };
         self.host.note_shown(room, *sent_at);
@@ -38,7 +38,7 @@ impl View<'_> {
             name: post.body.name.clone(),
             origin: *origin,
             sent_at: answer::time(*sent_at),
-            position: kept.position.unwrap_or(0),
+            position: kept.position.unwrap_or_default(),
             late: kept.is_late,
             mentions_me: !mentions.is_empty() && post.author != self.asker.account && is_called(),
             reply_to: post.body.content.answers().map(|it| self.quote(room, it.0)).transpose()?,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use chat_store::timeline::{Direction, Kept, Places};
 use client::{Refusal, invalid};
-use rooms::{Error, RoomId};
+use rooms::{Error, Position, RoomId};
 
 use super::View;
 use super::message::{MAX_BYTES, size};
@@ -22,8 +22,8 @@ impl View<'_> {
         let around = query.middle();
         // The page has so many from before this position, and the rest from it on.
         let (split, older) = match (query.before, query.after, around, query.unread) {
-            (before, None, None, false) => (before.unwrap_or(u64::MAX), limit),
-            (None, Some(after), None, false) => (after.saturating_add(1), 0),
+            (before, None, None, false) => (before.unwrap_or(Position::MAX), limit),
+            (None, Some(after), None, false) => (after + 1, 0),
             (None, None, None, true) => (self.first_unread(room)?, 0),
             (None, None, Some(name), false) => {
                 (self.find_visible(room, name)?.position.ok_or(Error::NoMessage)?, limit / 2)
@@ -32,23 +32,22 @@ impl View<'_> {
         };
         let bytes = if around.is_some() { MAX_BYTES / 4 } else { MAX_BYTES };
         let (mut messages, has_older) =
-            self.stretch(room, 0..split, Direction::Older, older, bytes)?;
+            self.stretch(room, Position::ZERO..split, Direction::Older, older, bytes)?;
         let (later, has_newer) =
-            self.stretch(room, split..u64::MAX, Direction::Newer, limit - older, bytes)?;
+            self.stretch(room, split..Position::MAX, Direction::Newer, limit - older, bytes)?;
         messages.reverse();
         messages.extend(later);
         Ok(Page {
             older: has_older.then(|| messages.first().map_or(split, |it| it.position)),
-            newer: has_newer
-                .then(|| messages.last().map_or(split.saturating_sub(1), |it| it.position)),
+            newer: has_newer.then(|| messages.last().map_or(split - 1, |it| it.position)),
             messages,
         })
     }
 
     /// Its position, or one past the room's end.
-    fn first_unread(&self, room: RoomId) -> anyhow::Result<u64> {
+    fn first_unread(&self, room: RoomId) -> anyhow::Result<Position> {
         let (account, mut first) = (self.account(), self.timeline.room(room).end + 1);
-        let rest = account.mark(room).saturating_add(1)..u64::MAX;
+        let rest = account.mark(room) + 1..Position::MAX;
         self.timeline.walk(room, rest, Direction::Newer, |position, author| {
             let is_unread = author != self.asker.account && !account.ignored.contains(&author);
             first = if is_unread { position } else { first };
@@ -61,7 +60,7 @@ impl View<'_> {
     fn stretch(
         &self,
         room: RoomId,
-        positions: Range<u64>,
+        positions: Range<Position>,
         direction: Direction,
         limit: usize,
         bytes: usize,

@@ -7,7 +7,7 @@ use ::client::Refusal;
 use chat::Call;
 use chat::answer::{Message, Page, Unread};
 use chat::lines::Origin;
-use rooms::RoomId;
+use rooms::{Position, RoomId};
 use serde_json::{Value, json};
 use users::Lease;
 
@@ -28,7 +28,7 @@ struct Found {
 }
 
 struct Window {
-    positions: Range<u64>,
+    positions: Range<Position>,
     /// Whether the messages are the oldest of the range, not the newest.
     forwards: bool,
     limit: usize,
@@ -106,9 +106,9 @@ impl Task {
         for reference in references {
             points.push(
                 match (names::parse_timestamp(reference), reference.strip_prefix("msgid=")) {
-                    (Some(time), _) => time.0..time.0 + MILLISECOND,
+                    (Some(time), _) => Position::at(time)..Position::at(time) + MILLISECOND,
                     (_, Some(id)) => self.place(room, id).await?,
-                    _ if (way, *reference) == ("LATEST", "*") => 0..0,
+                    _ if (way, *reference) == ("LATEST", "*") => Position::ZERO..Position::ZERO,
                     _ => return Ok(None),
                 },
             );
@@ -117,11 +117,14 @@ impl Task {
         let newest = |positions, limit| Window { positions, forwards: false, limit };
         let oldest = |positions, limit| Window { positions, forwards: true, limit };
         let windows = match (way, &points[..]) {
-            ("LATEST", [it]) => vec![newest(it.end..u64::MAX, limit)],
-            ("AFTER", [it]) => vec![oldest(it.end..u64::MAX, limit)],
-            ("BEFORE", [it]) => vec![newest(0..it.start, limit)],
+            ("LATEST", [it]) => vec![newest(it.end..Position::MAX, limit)],
+            ("AFTER", [it]) => vec![oldest(it.end..Position::MAX, limit)],
+            ("BEFORE", [it]) => vec![newest(Position::ZERO..it.start, limit)],
             ("AROUND", [it]) => {
-                vec![newest(0..it.end, limit.div_ceil(2)), oldest(it.end..u64::MAX, limit / 2)]
+                vec![
+                    newest(Position::ZERO..it.end, limit.div_ceil(2)),
+                    oldest(it.end..Position::MAX, limit / 2),
+                ]
             }
             ("BETWEEN", [from, to]) if from.start <= to.start => {
                 vec![oldest(from.end..to.start, limit)]
@@ -153,7 +156,7 @@ impl Task {
         self.call(page(room, 1, &[("partial", json!(false))])).await.map(drop)
     }
 
-    async fn place(&self, room: RoomId, line: &str) -> Result<Range<u64>, Refusal> {
+    async fn place(&self, room: RoomId, line: &str) -> Result<Range<Position>, Refusal> {
         let message = Origin::parse(line).map_or(line.into(), |it| it.record().to_string());
         self.ask(Call::Locate { room: room.to_string(), message }).await
     }
@@ -167,7 +170,7 @@ impl Task {
         found: &mut Found,
     ) -> Result<(), Refusal> {
         let Window { positions, forwards, limit } = window;
-        let start = if forwards { positions.start.saturating_sub(1) } else { positions.end };
+        let start = if forwards { positions.start - 1 } else { positions.end };
         let (mut next, mut count, mut last) =
             (Some(start).filter(|_| !positions.is_empty()), 0, None);
         while next.is_some() {
@@ -181,7 +184,7 @@ impl Task {
                 messages.reverse();
             }
             for message in messages {
-                let is_tied = last.replace(message.position / MILLISECOND) == last && by_time;
+                let is_tied = last.replace(message.position.0 / MILLISECOND) == last && by_time;
                 if !positions.contains(&message.position) || count >= limit && !is_tied {
                     return Ok(());
                 }

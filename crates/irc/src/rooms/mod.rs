@@ -25,12 +25,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ::client::Refusal;
-use base::{Key, NodeId, Stamp};
+use base::{Key, NodeId};
 use chat::answer::Invitation;
 use chat::{Caller, find};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rooms::{RecordId, RoomId};
+use rooms::{Position, RecordId, RoomId};
 use users::Lease;
 
 use super::input::Command;
@@ -61,7 +61,7 @@ pub struct Rooms {
     deletions: Told,
     refused: Refused,
     /// The direct rooms that the user has left, with the position of each one's last message.
-    closed: BTreeMap<RoomId, u64>,
+    closed: BTreeMap<RoomId, Position>,
     /// Why updates are refused, as the client has been told.
     hold_up: Option<Refusal>,
     /// Whether it has been told that the network is held up.
@@ -232,8 +232,8 @@ impl Rooms {
 
     /// Each that has messages, with the time of its latest.
     pub fn latest(&self) -> impl Iterator<Item = (Key, String)> {
-        let seats = self.seats.values().filter(|it| it.latest > 0);
-        seats.map(|it| (Key { sent_at: Stamp(it.latest), id: it.room.id.0 }, it.name.clone()))
+        let seats = self.seats.values().filter(|it| it.latest > Position::ZERO);
+        seats.map(|it| (Key { sent_at: it.latest.time(), id: it.room.id.0 }, it.name.clone()))
     }
 
     /// Drops any news that is on its way, and asks anew.

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ::client::Refusal;
-use base::{NodeId, Stamp};
+use base::NodeId;
 use chat::answer::{Deleted, Invitation, Me, Message, Page, Room, Updates};
 use chat::lines::{Aside, Unfinished};
 use chat::{Call, Caller, Login};
 use futures_util::future::BoxFuture;
-use rooms::{Kind, RecordId, RoomId};
+use rooms::{Kind, Number, Position, RecordId, RoomId};
 use sessions::clock;
 use users::Lease;
 
@@ -34,7 +34,7 @@ const HELD_UP: &str = "Messages in your rooms are held up";
 pub struct Reader {
     pub caller: Caller,
     here: NodeId,
-    cursor: Option<u64>,
+    cursor: Option<Number>,
     unfinished: Option<Unfinished>,
     login: Arc<Login>,
     /// The rooms that the client is in, with whether their members are followed.
@@ -224,12 +224,12 @@ impl Rooms {
         // Each has the time of the room's last message, so that history from there skips nothing.
         for Aside { room, of, account, name, said } in &updates.asides {
             let Some(seat) = self.seats.get_mut(room) else { continue };
-            if seat.shown == 0 {
+            if seat.shown == Position::ZERO {
                 seat.borrowed.get_or_insert(seat.latest);
             }
             let source = Source::new(caller, *account, name, &out.node);
             let head = [&*source.0, Post::verb(said.is_notice), seat.target(*account, out)];
-            out.post(&Post::in_room(head, said, Stamp(seat.latest), *of, out));
+            out.post(&Post::in_room(head, said, seat.latest.time(), *of, out));
         }
     }
 
@@ -307,16 +307,17 @@ impl Rooms {
         let end = news.ends.get(&room.id).map_or(&[][..], |it| &it.messages);
         let mut seat = Seat::new(room, channel);
         seat.follow_peer(caller, &out.node);
-        seat.latest = end.last().map_or(0, |it| it.position);
+        seat.latest = end.last().map_or(Position::ZERO, |it| it.position);
         if seat.is_channel() {
             seat.join(people, out);
             let has_missed = match self.reader.cursor.is_some() || !self.had_account {
                 // The cursor may have passed these while the user was out of the room.
-                true => (1..=seat.room.counts.read).contains(&seat.latest),
+                true => (Position(1)..=seat.room.counts.read).contains(&seat.latest),
                 // The first cursor is from after the hold-up.
                 false => {
                     self.hold_up.is_some()
-                        && (seat.latest >= self.reader.login.at.0 || seat.room.counts.unread > 0)
+                        && (seat.latest >= Position::at(self.reader.login.at)
+                            || seat.room.counts.unread > 0)
                 }
             };
             if has_missed {
@@ -333,8 +334,12 @@ impl Rooms {
             let (counts, has_begun) = (seat.room.counts, self.reader.cursor.is_some());
             // A room that is opened again has lost its read mark, and has an earlier talk.
             let is_request = self.invitations.iter().any(|it| it.room == seat.room.id);
-            let start = if is_request || !has_begun { 0 } else { self.reader.login.at.0 };
-            let start = start.max(self.closed.remove(&seat.room.id).unwrap_or(0));
+            let start = if is_request || !has_begun {
+                Position::ZERO
+            } else {
+                Position::at(self.reader.login.at)
+            };
+            let start = start.max(self.closed.remove(&seat.room.id).unwrap_or_default());
             // The node may have yet to read that talk, and the updates then bring it.
             seat.shown = start;
             let mut from_peer = 0;

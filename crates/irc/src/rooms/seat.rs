@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use ::client::Refusal;
-use base::Stamp;
 use chat::answer::{Members, Message, Person, Room};
 use chat::lines::Origin;
 use chat::{Call, Caller, handle};
 use rooms::record::Role;
-use rooms::{AccountId, Kind, RoomId};
+use rooms::{AccountId, Kind, Position, RoomId};
 
 use super::people::Source;
 use super::refused::Refused;
@@ -38,12 +37,12 @@ pub struct Seat {
     pub count: usize,
     pub is_large: bool,
     /// The position of its last message, and that at which the last answer of history ended.
-    pub latest: u64,
-    pub edge: u64,
+    pub latest: Position,
+    pub edge: Position,
     /// The position of its last live line. No later line may stand before that.
-    pub shown: u64,
+    pub shown: Position,
     /// If its first live line was an edit or a reaction, the position of the message whose time that took.
-    pub borrowed: Option<u64>,
+    pub borrowed: Option<Position>,
     /// Since its last live line and its last query, the client has been told that the history has more.
     pub is_advised: bool,
 }
@@ -173,7 +172,7 @@ impl Seat {
         let source = Source::new(caller, message.account, &message.name, &out.node);
         let said = message.said();
         let head = [&*source.0, Post::verb(said.is_notice), self.target(message.account, out)];
-        Post::in_room(head, &said, Stamp(message.position), Origin::Message(message.id), out)
+        Post::in_room(head, &said, message.position.time(), Origin::Message(message.id), out)
     }
 
     pub fn join(&mut self, listing: Option<Listing>, out: &mut Output) {
@@ -210,7 +209,7 @@ impl Seat {
         out: &mut Output,
     ) {
         match refused.remove(message) {
-            true => self.notice(&seen_though_refused(Stamp(message.position)), out),
+            true => self.notice(&seen_though_refused(message.position.time()), out),
             false => out.post(&self.post(caller, message, out)),
         }
     }
@@ -220,10 +219,10 @@ impl Seat {
     }
 
     pub fn tell_mark(&self, out: &mut Output) {
-        out.read_mark(&self.name, Some(Stamp(self.room.counts.read)).filter(|it| it.0 > 0));
+        out.read_mark(&self.name, Some(self.room.counts.read.time()).filter(|it| it.0 > 0));
     }
 
-    pub fn follow_mark(&mut self, read: u64, out: &mut Output) {
+    pub fn follow_mark(&mut self, read: Position, out: &mut Output) {
         if read > self.room.counts.read {
             self.room.counts.read = read;
             if out.caps.has(Cap::ReadMarker) {

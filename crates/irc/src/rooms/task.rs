@@ -7,7 +7,7 @@ use base::NodeId;
 use chat::Call;
 use chat::answer::{Invitation, Message, Room, Updates};
 use client::invalid;
-use rooms::{Kind, RecordId, RoomId};
+use rooms::{Kind, Position, RecordId, RoomId};
 use serde::de::DeserializeOwned;
 
 use super::news::{News, Reader};
@@ -35,9 +35,9 @@ pub struct Task {
     pub target: String,
     pub room: Option<Room>,
     /// See [`Seat::edge`].
-    pub edge: u64,
+    pub edge: Position,
     /// See [`Seat::borrowed`].
-    pub borrowed: Option<u64>,
+    pub borrowed: Option<Position>,
     /// Those to the rooms that have the target's name.
     invitations: BTreeMap<RoomId, RecordId>,
     /// For a command about all channels, those whose members the client is not told of.
@@ -111,7 +111,7 @@ impl Task {
             params: owned(&command.params),
             target: seat.map_or(target, |it| &it.name).into(),
             room: seat.map(|it| it.room.clone()),
-            edge: seat.map_or(0, |it| it.edge),
+            edge: seat.map_or(Position::ZERO, |it| it.edge),
             borrowed: seat.and_then(|it| it.borrowed),
             invitations,
             batch: None,

@@ -358,7 +358,7 @@ async fn no_export_makes_a_node_panic_then_or_at_its_next_start() {
                 account.key = base::Identity::from_seed(std::array::from_fn(|_| rng.u8(..)));
                 let marks = account.marks.values_mut();
                 let marks =
-                    marks.flat_map(|it| [&mut it.timeline, &mut it.position, &mut it.since.0]);
+                    marks.flat_map(|it| [&mut it.timeline.0, &mut it.position.0, &mut it.since.0]);
                 for it in marks.chain(account.rooms.values_mut().map(|it| &mut it.at.0)) {
                     let odd = twists::number(rng, *it);
                     *it = pick(rng, &[*it, *it, odd, rooms::MAX_POSITION]);

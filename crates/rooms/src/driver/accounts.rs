@@ -15,7 +15,7 @@ use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{
     Account, AccountId, Address, Error, Invited, Joined, Kind, Level, MAX_ROOMS, Mark, Network,
-    RecordId, Room, RoomId,
+    Position, RecordId, Room, RoomId,
 };
 
 impl Account {
@@ -120,12 +120,12 @@ impl<E: Clone> Driver<E> {
     }
 
     /// Its present name goes on counting below the position `until`.
-    pub fn rename(&mut self, id: AccountId, name: String, until: u64) -> Result<(), Error<E>> {
+    pub fn rename(&mut self, id: AccountId, name: String, until: Position) -> Result<(), Error<E>> {
         let account = self.account(id).ok_or(Error::NoAccount)?;
         let name = Some(name).filter(|it| is_name(it)).ok_or(Error::Name)?;
         let mut former = account.former_names.clone();
         if name != account.name && (account.is_catching_up || !account.rooms.is_empty()) {
-            former.add(&account.name, 0..until);
+            former.add(&account.name, Position::ZERO..until);
         }
         self.change(id, Fact::Name(name, former));
         Ok(())

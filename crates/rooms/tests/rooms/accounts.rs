@@ -31,7 +31,7 @@ fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_ret
         (world.nodes[bob.node].disk.clone(), world.account(bob).export(world.network()));
     let joined = world.room(Kind::Private, &all);
     world.act(bob, left, Action::Leave);
-    world.nodes[bob.node].driver.rename(bob.id, "Robert".into(), 0).unwrap();
+    world.nodes[bob.node].driver.rename(bob.id, "Robert".into(), rooms::Position::ZERO).unwrap();
     world.nodes[bob.node].driver.ignore(bob.id, mal.id, true).unwrap();
     world.nodes[bob.node].driver.set_level(bob.id, joined, rooms::Level::None).unwrap();
     world.restart(bob.node);
@@ -94,7 +94,14 @@ fn an_export_with_a_time_or_a_mark_past_the_last_position_is_refused() {
         account.marks.insert(room, rooms::Mark { position, ..Default::default() });
         Account::import(&account.export(world.network()), world.network()).is_ok()
     };
-    assert_eq!([is_taken(1, 1), is_taken(1 << 63, 1), is_taken(1, 1 << 63)], [true, false, false]);
+    assert_eq!(
+        [
+            is_taken(1, rooms::Position(1)),
+            is_taken(1 << 63, rooms::Position(1)),
+            is_taken(1, rooms::Position(1 << 63))
+        ],
+        [true, false, false]
+    );
 }
 
 #[test]
@@ -103,9 +110,9 @@ fn a_new_name_reaches_every_room_and_a_bad_one_is_refused() {
     let room = world.room(Kind::Private, &all);
     let driver = &mut world.nodes[bob.node].driver;
     for name in ["", " ", "two\nlines", &"ب".repeat(MAX_NAME + 1)] {
-        assert_eq!(driver.rename(bob.id, name.into(), 0), Err(Error::Name));
+        assert_eq!(driver.rename(bob.id, name.into(), rooms::Position::ZERO), Err(Error::Name));
     }
-    driver.rename(bob.id, "بوب".into(), 0).unwrap();
+    driver.rename(bob.id, "بوب".into(), rooms::Position::ZERO).unwrap();
     world.run(2 * SECOND);
     assert_eq!(world.names(ada, room), ["Ada", "بوب"]);
 }

@@ -50,7 +50,7 @@ fn the_old_node_follows_what_an_account_does_on_its_new_one() {
     let moved = world.import(bob);
     let made = world.room(Kind::Private, &[moved]);
     world.act(moved, left, Action::Leave);
-    world.nodes[moved.node].driver.rename(bob.id, "Robert".into(), 0).unwrap();
+    world.nodes[moved.node].driver.rename(bob.id, "Robert".into(), rooms::Position::ZERO).unwrap();
     world.nodes[moved.node].driver.ignore(bob.id, ada.id, true).unwrap();
     world.run(5 * SECOND);
     let Account { name, rooms, ignored, .. } = world.account(bob);
@@ -80,7 +80,7 @@ fn an_export_outranks_the_older_entries_of_its_backup() {
     for (name, is_latest) in [("Former", false), ("Present", true)] {
         let Node { driver, is_cut_off, .. } = &mut world.nodes[ada.node];
         *is_cut_off = is_latest;
-        driver.rename(ada.id, name.into(), 0).unwrap();
+        driver.rename(ada.id, name.into(), rooms::Position::ZERO).unwrap();
         driver.ignore(ada.id, bob.id, !is_latest).unwrap();
         world.run(5 * SECOND);
     }

@@ -299,7 +299,7 @@ fn a_retry_is_the_same_message_though_its_author_was_renamed() {
     let room = world.room(Kind::Private, &all);
     let first = world.act(ada, room, keyed("once"));
     for name in ["Lovelace", "Byron", "Ada"] {
-        world.nodes[ada.node].driver.rename(ada.id, name.into(), 0).unwrap();
+        world.nodes[ada.node].driver.rename(ada.id, name.into(), rooms::Position::ZERO).unwrap();
         assert_eq!(world.act(ada, room, keyed("once")), first);
         world.restart(ada.node);
         assert_eq!(world.act(ada, room, keyed("once")), first);
@@ -316,7 +316,7 @@ fn a_renamed_retry_is_the_same_message_as_a_late_first_try_from_before_a_restart
     world.nodes[ada.node].stall = 20 * SECOND;
     world.start(ada, Request::In(room, keyed("once")));
     world.run(SECOND);
-    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into(), 0).unwrap();
+    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into(), rooms::Position::ZERO).unwrap();
     world.restart(ada.node);
     world.act(ada, room, keyed("once"));
     world.run(30 * SECOND);
@@ -332,7 +332,7 @@ fn a_renamed_retry_is_the_same_message_as_a_first_try_that_is_stored_after_it() 
     world.nodes[ada.node].stall = 20 * SECOND;
     let first = world.start(ada, Request::In(room, keyed("once")));
     world.run(SECOND);
-    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into(), 0).unwrap();
+    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into(), rooms::Position::ZERO).unwrap();
     assert_eq!(world.try_to(ada, room, keyed("once")), world.finish(first));
     world.all_see(&all, room, &["once"]);
 }
