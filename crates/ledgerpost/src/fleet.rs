@@ -110,6 +110,7 @@ pub fn run(command: Command) -> Result<()> {
             let report = fleet::merge(&resize.load(&workload)?, parts, &outages)?;
             println!("{}", report.render(json));
             ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
+            ensure!(report.unobserved.0.is_empty(), "not every promise could be checked");
             Ok(())
         }
     }

@@ -51,7 +51,9 @@ fn two_machines_check_each_others_messages_and_make_one_report() {
         std::thread::sleep(Duration::from_millis(100));
     }
     let at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
-    let drivers = [0, 1].map(|index| fleet(dir, "drive", &format!("{} --at {at}", share(index))));
+    let drivers = [0, 1].map(|index| {
+        fleet(dir, "drive", &format!("{} --at {at} --heal-at {}", share(index), at + 2))
+    });
     for (index, driver) in drivers.into_iter().enumerate() {
         std::fs::write(dir.join(format!("part{index}")), stdout(driver)).unwrap();
     }
@@ -65,4 +67,10 @@ fn two_machines_check_each_others_messages_and_make_one_report() {
     let count = |report: &Value, group: &str, field: &str| report[group][field].as_u64().unwrap();
     assert!(count(&whole, "publishes", "offered") > count(&half, "publishes", "offered"));
     assert!(count(&half, "deliveries", "arrived") > 0);
+    assert_eq!(whole["unobserved"], serde_json::json!({}));
+    let notes = whole["notes"].to_string();
+    assert!(
+        notes.contains("last answer: half the machines") && notes.contains("by 2 s"),
+        "{notes}"
+    );
 }

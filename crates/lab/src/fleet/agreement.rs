@@ -1,5 +1,8 @@
 //! Promise 3 across machines. Each notes how far its nodes' checkpoints have got, at a heal and
-//! 10 s later, and the merge sets the two ends of each link against each other.
+//! twice around 10 s later, and the merge sets the two ends of each link against each other.
+//!
+//! An answer shows some moment between the question and itself. So only one that came within the
+//! 10 s proves agreement, and only one that was asked for after them disproves it.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -21,8 +24,8 @@ struct End {
     place: usize,
     peer: usize,
     at_heal: u64,
-    /// By 10 s later.
-    growth: i64,
+    /// By each of the later readings.
+    growth: [i64; 2],
     #[serde(skip)]
     holder: usize,
 }
@@ -56,8 +59,8 @@ impl From<Vec<(usize, u64)>> for Reading {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Agreement {
     ends: Sample<End>,
-    /// Those at the heal and 10 s later, by the node's place. Empty if there was no heal.
-    answers: Vec<[Answer; 2]>,
+    /// Those to the three readings, by the node's place. Empty if there was no heal.
+    answers: Vec<[Answer; 3]>,
 }
 
 /// How many ends were compared, about how many more were thinned out, and how many could not be seen.
@@ -70,11 +73,7 @@ pub struct Counts {
 
 impl Agreement {
     /// `nodes` are this machine's, in order.
-    pub async fn observe(
-        observer: &Observer,
-        nodes: impl Iterator<Item = usize>,
-        heal: Instant,
-    ) -> Self {
+    pub async fn observe(observer: &Observer, nodes: &[usize], heal: Instant) -> Self {
         let read = async |node: usize, at: Instant| {
             tokio::time::sleep_until(at.into()).await;
             if !observer.audit([node]).await.is_empty() {
@@ -83,26 +82,28 @@ impl Agreement {
             let answer = if at.elapsed() <= TIMELY { Answer::Timely } else { Answer::Late };
             Reading { answer, heights: observer.heights(node) }
         };
-        let both =
-            async |node| (node, [read(node, heal).await, read(node, heal + AGREE_WITHIN).await]);
-        Self::new(join_all(nodes.map(both)).await)
+        let due = heal + AGREE_WITHIN;
+        let all = async |&node| {
+            (node, [read(node, heal).await, read(node, due - TIMELY).await, read(node, due).await])
+        };
+        Self::new(join_all(nodes.iter().map(all)).await)
     }
 
-    pub(super) fn new(readings: Vec<(usize, [Reading; 2])>) -> Self {
+    pub(super) fn new(readings: Vec<(usize, [Reading; 3])>) -> Self {
         let (mut ends, mut answers) = (Vec::new(), Vec::new());
         for (place, (holder, readings)) in readings.into_iter().enumerate() {
             answers.push(readings.each_ref().map(|it| it.answer));
-            let mut peers = BTreeMap::<_, [u64; 2]>::new();
+            let mut peers = BTreeMap::<_, [u64; 3]>::new();
             for (when, Reading { heights, .. }) in readings.into_iter().enumerate() {
                 heights
                     .into_iter()
                     .for_each(|(peer, at)| peers.entry(peer).or_default()[when] = at);
             }
-            ends.extend(peers.into_iter().map(|(peer, [at_heal, later])| End {
+            ends.extend(peers.into_iter().map(|(peer, [at_heal, later @ ..])| End {
                 place,
                 peer,
                 at_heal,
-                growth: later.wrapping_sub(at_heal).cast_signed(),
+                growth: later.map(|it| it.wrapping_sub(at_heal).cast_signed()),
                 holder,
             }));
         }
@@ -141,14 +142,14 @@ pub fn check(
         if !thinness.keeps(end) {
             continue;
         }
-        let (first, later) = ends
-            .get(&(b, a))
-            .map_or((0, 0), |it| (it.at_heal, it.at_heal.wrapping_add_signed(it.growth)));
-        let answer = other.answers.get(b / machines).map_or(Answer::None, |it| it[1]);
-        let agrees = match answer {
-            _ if first >= end.at_heal => Some(true),
-            Answer::None => None,
-            _ if later >= end.at_heal => (answer == Answer::Timely).then_some(true),
+        let (first, [early, last]) = ends.get(&(b, a)).map_or((0, [0; 2]), |it| {
+            (it.at_heal, it.growth.map(|growth| it.at_heal.wrapping_add_signed(growth)))
+        });
+        let agrees = match other.answers.get(b / machines).unwrap_or(&[Answer::None; 3]) {
+            [Answer::Timely, ..] if first >= end.at_heal => Some(true),
+            [_, Answer::Timely, _] if early >= end.at_heal => Some(true),
+            [.., Answer::None] => None,
+            _ if last >= end.at_heal => None,
             // A late answer may have shown a checkpoint from long after the heal.
             _ => (own.answers[end.place][0] == Answer::Timely).then_some(false),
         };
@@ -172,11 +173,16 @@ mod tests {
 
     /// Whether node 1 is seen to reach the 5 that node 0 showed in its `first` answer.
     fn agrees(first: Answer, later: Answer, height: Option<u64>) -> Option<bool> {
+        agrees_by(first, later, [height; 2])
+    }
+
+    fn agrees_by(first: Answer, answer: Answer, heights: [Option<u64>; 2]) -> Option<bool> {
         let mut violations = Violations::default();
         let shown = Reading { answer: first, heights: vec![(1, 5), (2, 5)] };
-        let reached = Reading { answer: later, heights: Vec::from_iter(height.map(|it| (0, it))) };
-        let own = Agreement::new(vec![(0, [shown, vec![(1, 9)].into()])]);
-        let other = Agreement::new(vec![(1, [vec![].into(), reached])]);
+        let [early, last] =
+            heights.map(|it| Reading { answer, heights: Vec::from_iter(it.map(|it| (0, it))) });
+        let own = Agreement::new(vec![(0, [shown, vec![(1, 9)].into(), vec![(1, 9)].into()])]);
+        let other = Agreement::new(vec![(1, [vec![].into(), early, last])]);
         let counts = check(&[(0, own), (1, other)].into(), 3, &mut violations);
         assert_eq!((counts.compared + counts.unobserved, counts.left_out), (1, 0));
         let found = violations.kinds() == [Violation::Disagreement];
@@ -197,13 +203,14 @@ mod tests {
         assert_eq!(agrees(Answer::Timely, Answer::None, None), None);
         assert_eq!(agrees(Answer::Timely, Answer::Late, Some(5)), None);
         assert_eq!(agrees(Answer::Late, Answer::Timely, Some(4)), None);
+        assert_eq!(agrees_by(Answer::Timely, Answer::Timely, [Some(4), Some(5)]), None);
     }
 
     #[test]
     fn two_ends_that_agree_are_thinned_out_together() {
         let part = |machine: usize, own: usize, others: usize, bytes| {
             let heights = || Vec::from_iter((0..others).map(|it| (2 * it + 1 - machine, 7))).into();
-            let nodes = (0..own).map(|it| (2 * it + machine, [heights(), heights()]));
+            let nodes = (0..own).map(|it| (2 * it + machine, [heights(), heights(), heights()]));
             let mut part = Agreement::new(nodes.collect());
             part.fit(bytes);
             (machine, part)

@@ -11,8 +11,9 @@ use client::Endpoint;
 
 use super::agreement::Agreement;
 use super::machine::Meter;
-use super::{Hosts, Part, READY_AFTER};
-use crate::bench::driver::{Driver, Target};
+use super::timing::{Phase, Timing};
+use super::{Hosts, Part, START};
+use crate::bench::driver::{Driver, Target, wait_for_none};
 use crate::bench::link::Link;
 use crate::bench::observer::Observer;
 use crate::bench::readback::read_back;
@@ -41,7 +42,9 @@ pub async fn drive(
     plan.keep_subscribers(|node| hosts.runs(node as usize));
     let own: Vec<usize> = hosts.own(plan.workload.network.nodes as usize).collect();
     let pids: Vec<_> = own.iter().map(|&node| (node, members[node].pid)).collect();
-    let observer = Observer::new(&members, Ledgers::new(network_in(dir)?));
+    let network = network_in(dir)?;
+    // The first reads counters, and the second ledgers.
+    let [observer, auditor] = [(); 2].map(|()| Observer::new(&members, Ledgers::new(network)));
 
     // Each run has topics of its own, so that one network can serve many.
     let run = start.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
@@ -67,40 +70,66 @@ pub async fn drive(
             .context("half the time before the start is too little for the topics' past")??;
         tokio::time::sleep_until((start - wait).into()).await;
     }
+    let processes = || pids.iter().map(|it| it.1);
+    let mut meter = Meter::start(processes());
+    let unsubscribed = || driver.state().links.iter().map(Link::unsubscribed).sum::<usize>();
     // Subscribing costs far more than the traffic, so it is spread over most of the time left.
     driver.clone().connect(wait * 3 / 4 / (own.len() as u32 + 1)).await;
+    let live = wait_for_none(Duration::MAX, unsubscribed);
+    _ = tokio::time::timeout_at((start - LEAD).into(), live).await;
+    let subscribing =
+        Phase { took_s: meter.since.elapsed().as_secs_f32(), load: meter.lap(processes()) };
 
     tokio::time::sleep_until((start - LEAD).into()).await;
-    let late: usize = driver.state().links.iter().map(Link::unsubscribed).sum();
+    let late = unsubscribed();
     observer.meter(&pids).await;
     observer.zero();
     let relays: Vec<_> = pids.iter().filter(|(node, _)| !members[*node].is_store()).collect();
     let relay_cpu_s = || relays.iter().filter_map(|it| Some(Usage::of(it.1)?.cpu_s)).sum::<f64>();
     let relay_cpu_before = relay_cpu_s();
-    let meter = Meter::start();
+    meter.lap(processes());
     let measure = async {
         target.wait_until(duration).await;
-        let relay_cpu_s = relay_cpu_s() - relay_cpu_before;
+        let spent = (relay_cpu_s() - relay_cpu_before, meter.lap(processes()));
         observer.meter(&pids).await;
-        let packets = observer.counters().get("packets_sent").copied().unwrap_or(0.0);
-        (relay_cpu_s, meter.read(packets))
+        spent
     };
-    let agree = async {
-        let Some(heal) = heal else { return Default::default() };
-        Agreement::observe(&observer, own.iter().copied(), start + heal).await
+    // Reading the ledgers takes seconds of CPU, which must not hold up the requests.
+    let (runtime, nodes) = (tokio::runtime::Handle::current(), own.clone());
+    let agree = tokio::task::spawn_blocking(move || {
+        let observe = |heal| runtime.block_on(Agreement::observe(&auditor, &nodes, start + heal));
+        (heal.map(observe).unwrap_or_default(), auditor)
+    });
+    let traffic = async {
+        let offer = driver.clone().offer_these(schedule.into_iter());
+        let (_, spent, agreed) = tokio::join!(offer, measure, agree);
+        driver.clone().await_deliveries().await;
+        driver.clone().drain().await;
+        (spent, agreed)
     };
-    let offer = driver.clone().offer_these(schedule.into_iter());
-    let (_, (relay_cpu_s, load), agreement) = tokio::join!(offer, measure, agree);
+    let started = node::files::read_json(&dir.join(START))?;
+    let mut timing = Timing { start: started, subscribing, ..Timing::default() };
+    let watch = async {
+        target.wait_until(Duration::ZERO).await;
+        timing.watch(&driver).await
+    };
+    let ((relay_cpu_s, load), agreed) = tokio::select! {
+        ended = traffic => ended,
+        never = watch => match never {},
+    };
+    let (agreement, auditor) = agreed?;
+    timing.traffic.load = load;
 
     let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
-    driver.clone().await_deliveries().await;
-    driver.clone().drain().await;
-    let unlisted = observer.audit(own.clone()).await;
+    let unlisted = auditor.audit(own.clone()).await;
     let read_back = read_back(driver.clone(), own, READERS).await;
 
     let state = &mut *driver.state();
     let mut tally = state.checker.tally();
     observer.add_findings(&mut tally);
+    auditor.add_findings(&mut tally);
+    let mut costs = observer.costs();
+    costs.merge(auditor.costs());
     let (charter, directory) = founding_in(dir)?;
     let topics = charter.namespace();
     let numbers: Map<_, _> = members.iter().map(|member| member.id).zip(0..).collect();
@@ -109,7 +138,7 @@ pub async fn drive(
         directory.group(topic.id().prefix()).keepers.iter().map(|id| numbers[id]).collect()
     });
     unlisted.into_iter().for_each(|why| tally.violations.add(Violation::NodeFailed, || why));
-    peaks.insert("ready_after_s".into(), node::files::read_json(&dir.join(READY_AFTER))?);
+    peaks.insert("ready_after_s".into(), timing.start.took_s.into());
     peaks.extend(state.lag.percentile_ms(99.0).map(|ms| ("generator_lag_p99_ms".into(), ms)));
     let sums = [
         ("machines", 1.0),
@@ -124,9 +153,9 @@ pub async fn drive(
         deliveries: std::mem::take(&mut tally.loose_ends).into(),
         failures: failures.into(),
         tally,
-        load,
-        throttled_links: observer.throttled_links().into_iter().take(2).collect(),
-        costs: observer.costs(),
+        timing,
+        throttled_links: auditor.throttled_links().into_iter().take(2).collect(),
+        costs,
         agreement,
         counters: observer.counters(),
         sums: sums.into_iter().map(|(name, figure)| (name.to_owned(), figure)).collect(),

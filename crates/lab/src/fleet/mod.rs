@@ -10,9 +10,10 @@ mod hosts;
 mod machine;
 mod outages;
 mod part;
+mod timing;
 
 use std::path::Path;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 
@@ -20,11 +21,13 @@ use crate::cluster::{Cluster, Setting, Shape};
 use checker::workload::{Adversary, AdversaryKind, Churn, Joining, Network, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
+use machine::Meter;
 pub use outages::Outage;
 pub use part::{Part, merge};
+use timing::Phase;
 
-/// In a machine's folder: the seconds that its nodes took to become ready.
-const READY_AFTER: &str = "ready-after.json";
+/// In a machine's folder: the [`Phase`] in which its nodes became ready.
+const START: &str = "start.json";
 
 /// Lays out this machine's share of the workload's network in `dir`, or takes over the stopped one
 /// that is there. Starts nothing. `impair` says whether nodes add the workload's delay and loss.
@@ -69,10 +72,13 @@ pub fn open(
 /// Starts all of this machine's nodes at once, at `at`. Returns how long they took to be ready.
 pub async fn start(cluster: &mut Cluster, hosts: &Hosts, at: SystemTime) -> Result<Duration> {
     tokio::time::sleep(at.duration_since(SystemTime::now()).unwrap_or_default()).await;
-    let began = Instant::now();
+    let mut meter = Meter::start([]);
     cluster.start_share(hosts.own(cluster.nodes().len())).await?;
-    let took = began.elapsed();
-    node::files::write_json(&cluster.dir().join(READY_AFTER), &took.as_secs_f64())?;
+    let took = meter.since.elapsed();
+    let honest = (0..cluster.nodes().len()).filter(|&node| cluster.nodes()[node].is_honest());
+    let load = meter.lap(honest.filter_map(|node| cluster.pid(node)));
+    let phase = Phase { took_s: took.as_secs_f32(), load };
+    node::files::write_json(&cluster.dir().join(START), &phase)?;
     cluster.announce()?;
     Ok(took)
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::agreement::{self, Agreement};
 use super::deliveries::{self, Deliveries};
-use super::machine::Load;
 use super::outages::{self, Outage};
+use super::timing::{self, Phase, Timing};
 use crate::sample::Sample;
 use checker::report::{Costs, Report};
 use checker::workload::Workload;
@@ -32,7 +32,7 @@ pub struct Part {
     pub(super) run: u64,
     pub(super) tally: Tally,
     pub(super) costs: Costs,
-    pub(super) load: Load,
+    pub(super) timing: Timing,
     pub(super) deliveries: Deliveries,
     pub(super) failures: Sample<Failure>,
     pub(super) agreement: Agreement,
@@ -63,7 +63,14 @@ struct Standing {
     machine: usize,
     publishes: u64,
     p99_ms: f64,
-    load: Load,
+    packets_per_s: f64,
+    timing: Timing,
+}
+
+impl Standing {
+    fn busy(&self) -> f64 {
+        self.timing.traffic.load.busy().into()
+    }
 }
 
 /// The users of a machine whose part is not given are left out, as publishers and as subscribers.
@@ -78,7 +85,7 @@ pub fn merge(workload: &Workload, parts: Vec<Part>, outages: &[Outage]) -> Resul
         bail!("the run had {machines} machines, so none has the number {machine}");
     }
     for mut part in parts {
-        let Part { machine, load, .. } = part;
+        let machine = part.machine;
         ensure!(part.run == run, "the part of machine {machine} is from another run");
         let unseen = part.agreement.unseen_nodes();
         tally.unobserved.add("nodes that did not list their peers at the heal", unseen);
@@ -99,7 +106,9 @@ pub fn merge(workload: &Workload, parts: Vec<Part>, outages: &[Outage]) -> Resul
             continue;
         }
         let p99_ms = part.tally.publishes.percentile_ms(99.0).unwrap_or(f64::INFINITY);
-        standings.push(Standing { machine, publishes: part.tally.publishes.count(), p99_ms, load });
+        let (publishes, timing) = (part.tally.publishes.count(), part.timing);
+        let packets_per_s = part.counters.get("packets_sent").unwrap_or(&0.0) / workload.duration_s;
+        standings.push(Standing { machine, publishes, p99_ms, packets_per_s, timing });
         tally.merge(part.tally);
         costs.merge(part.costs);
         failures.push(part.failures);
@@ -119,32 +128,49 @@ pub fn merge(workload: &Workload, parts: Vec<Part>, outages: &[Outage]) -> Resul
     let ends = agreement::check(&agreements, machines, &mut tally.violations);
     tally.unobserved.add("checkpoints, of which an end did not answer in time", ends.unobserved);
     extras.extend(outages::needless(&failures, outages, machines));
-    let median = |of: fn(&Load) -> f64| {
-        let mut all: Vec<_> = standings.iter().map(|it| of(&it.load)).collect();
+    let median = |of: fn(&Standing) -> f64| {
+        let mut all: Vec<_> = standings.iter().map(of).collect();
         *all.select_nth_unstable_by(standings.len() / 2, f64::total_cmp).1
     };
     let more = [
         ("parts_missing", missing.len() as f64),
         ("checkpoints_compared", ends.compared as f64),
         ("checkpoints_left_out", ends.left_out as f64),
-        ("median_busy_percent", median(|load| load.busy_percent)),
-        ("median_stolen_percent", median(|load| load.stolen_percent)),
-        ("median_packets_per_s", median(|load| load.packets_per_s)),
+        ("median_busy_percent", median(Standing::busy)),
+        ("median_stolen_percent", median(|it| it.timing.traffic.load.stolen.into())),
+        ("median_packets_per_s", median(|it| it.packets_per_s)),
     ];
     extras.extend(more.map(|(name, figure)| (name.to_owned(), figure)));
     notes.extend(worst(&mut standings, "slowest", |it| it.p99_ms));
-    notes.extend(worst(&mut standings, "busiest", |it| it.load.busy_percent));
+    notes.extend(worst(&mut standings, "busiest", Standing::busy));
+    notes.extend(phases(&standings));
+    notes.extend(timing::timeline(&Vec::from_iter(standings.iter().map(|it| &it.timing))));
     throttled_links.truncate(SLOWEST_SHOWN);
     Ok(Report { extras, counters, notes, throttled_links, ..Report::new(workload, tally, costs) })
 }
 
+fn phases(standings: &[Standing]) -> Vec<String> {
+    let describe = |name, unit, of: fn(&Standing) -> (f32, Phase)| {
+        let ends = standings.iter().map(of).map(|(end, phase)| (end, phase.load));
+        timing::describe(name, unit, ends.collect())
+    };
+    [
+        describe("start", "s", |it| (it.timing.start.took_s, it.timing.start)),
+        describe("subscribing", "s", |it| (it.timing.subscribing.took_s, it.timing.subscribing)),
+        describe("last answer", "s", |it| (it.timing.traffic.took_s, it.timing.traffic)),
+        describe("last delivery", "s", |it| (it.timing.last_delivery_s, it.timing.traffic)),
+        describe("publish p99", "ms", |it| (it.p99_ms as f32, it.timing.traffic)),
+    ]
+    .concat()
+}
+
 fn worst(standings: &mut [Standing], word: &str, by: fn(&Standing) -> f64) -> Vec<String> {
     standings.sort_by(|a, b| by(b).total_cmp(&by(a)));
-    let describe = |Standing { machine, publishes, p99_ms, load }: &Standing| {
-        let Load { busy_percent, stolen_percent, packets_per_s } = load;
+    let describe = |Standing { machine, publishes, p99_ms, packets_per_s, timing }: &Standing| {
+        let load = timing.traffic.load;
         format!(
             "{word}: machine {machine}, p99 {p99_ms:.0} ms of {publishes} publishes, \
-             {busy_percent:.0}% busy ({stolen_percent:.0}% stolen), {packets_per_s:.0} packets/s"
+             {packets_per_s:.0} packets/s, {load}"
         )
     };
     standings.iter().take(SLOWEST_SHOWN).map(describe).collect()
@@ -178,7 +204,7 @@ mod tests {
         };
         let (unacknowledged, doubts) = ((0..300_000).collect(), (0..300_000).map(doubt).collect());
         let heights = || Vec::from_iter((0..600).map(|peer| (60 * peer, 1 << 30))).into();
-        let readings = (0..40).map(|node| (1000 * node, [heights(), heights()]));
+        let readings = (0..40).map(|node| (1000 * node, [heights(), heights(), heights()]));
         let failure =
             |at| Failure { is_read: true, during_ms: at..at + 8000, keepers: vec![5999; 5] };
         let part = Part {
