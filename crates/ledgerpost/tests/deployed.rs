@@ -124,7 +124,10 @@ async fn a_renewed_certificate_is_served_without_a_word() {
 
 #[tokio::test]
 async fn the_nginx_example_carries_everything() {
-    Command::new("nginx").arg("-v").output().expect("install nginx");
+    // Debian has it where only root's `PATH` looks.
+    let program =
+        if std::path::Path::new("/usr/sbin/nginx").exists() { "/usr/sbin/nginx" } else { "nginx" };
+    Command::new(program).arg("-v").output().expect("install nginx");
     let (cluster, dir) = cluster().await;
     let (node, home) = (&cluster.nodes()[0], dir.path().display());
     let (roots, (_claim, ports)) = (certify(dir.path()), Claim::fresh(1).unwrap());
@@ -142,7 +145,7 @@ async fn the_nginx_example_carries_everything() {
     );
     let config = dir.path().join("nginx.conf");
     fs::write(&config, whole).unwrap();
-    let mut nginx = Command::new("nginx");
+    let mut nginx = Command::new(program);
     let _nginx =
         Process::spawn(nginx.arg("-c").arg(config), &dir.path().join("nginx.log")).unwrap();
     let url = format!("https://{address}/ledgerpost");
