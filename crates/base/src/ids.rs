@@ -126,6 +126,7 @@ byte_id!(
 /// How the ids of chapters and of lists of chapters end. Others do so only by chance.
 const CHAPTER: &[u8] = b"chap";
 const CONTENTS: &[u8] = b"contents";
+const WATCHERS: &[u8] = b"watchers";
 
 impl TopicId {
     /// The id of the chapter with these `terms`, anywhere on the ring.
@@ -137,6 +138,16 @@ impl TopicId {
     #[inline]
     pub fn contents(self) -> Self {
         self.ending(CONTENTS)
+    }
+
+    /// The id under which the same keepers hold who waits for its messages.
+    pub fn watchers(self) -> Self {
+        self.ending(WATCHERS)
+    }
+
+    #[inline]
+    pub fn is_watchers(self) -> bool {
+        self.0.ends_with(WATCHERS)
     }
 
     #[inline]

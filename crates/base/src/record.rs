@@ -163,6 +163,17 @@ impl Record {
         Self::parse(bytes.into()).expect("the noise is as long as a sealed body")
     }
 
+    /// A record for the keepers themselves, whose `body` of 17 to 65,536 bytes is not sealed.
+    pub fn clear(topic: TopicId, origin: NodeId, sent_at: Stamp, salt: u32, body: &[u8]) -> Self {
+        let bytes = [&header(UNSIGNED, topic, origin, sent_at, salt), body].concat();
+        Self::parse(bytes.into()).expect("the body is as long as a sealed one")
+    }
+
+    /// What follows the header.
+    pub fn body(&self) -> &[u8] {
+        &self.bare()[HEADER..]
+    }
+
     /// Whether it has the format whose signature readers check.
     pub fn is_signed(&self) -> bool {
         self.bare()[0] == SIGNED

@@ -11,8 +11,10 @@ use crate::{Directory, Group};
 pub struct Abilities(pub u64);
 
 impl Abilities {
+    /// It passes bells on, and as a store it rings for watchers.
+    pub const BELLS: Self = Self(1);
     /// Those of this build.
-    pub const OURS: Self = Self(0);
+    pub const OURS: Self = Self(Self::BELLS.0);
     /// The kind of [attribute](Directory::attribute) in which a store lists them.
     pub(crate) const ATTRIBUTE: u8 = 0;
 

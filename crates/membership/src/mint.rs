@@ -8,9 +8,10 @@ use std::net::SocketAddr;
 
 use base::{Identity, NodeId, codec};
 
-use crate::record::Listing;
+use crate::record::{Attribute, Listing};
 use crate::{
-    Allowance, Charter, Credential, Directory, Invitation, Record, Store, Topics, placement,
+    Abilities, Allowance, Charter, Credential, Directory, Invitation, Record, Store, Topics,
+    placement,
 };
 
 /// What each operator of a [`Mint`] may run.
@@ -92,4 +93,19 @@ pub fn provision<'a>(
         kin.insert(kin.partition_point(|&other| other < store.position), store.position);
         Record::listing(&network, key, listing)
     }))
+}
+
+/// The same, once each store has said that it runs this release. Otherwise all would as they start.
+pub fn provision_running<'a>(
+    charter: &Charter,
+    stores: impl IntoIterator<Item = (&'a Identity, Credential, SocketAddr)>,
+) -> Directory {
+    let (network, stores) = (charter.network(), Vec::from_iter(stores));
+    let listed = provision(charter, stores.iter().cloned());
+    let declared = stores.into_iter().map(|(key, credential, _)| {
+        let (kind, value) = (Abilities::ATTRIBUTE, codec::encode(&Abilities::OURS));
+        let attribute = Attribute { id: key.id(), credential, kind, sequence: 0, value };
+        Record::attribute(&network, key, attribute)
+    });
+    Directory::with(listed.records().chain(declared))
 }

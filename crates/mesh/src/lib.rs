@@ -3,6 +3,7 @@
 //! Each folder is one part. `docs/internals/architecture.md` follows a message through them.
 
 mod api;
+mod bells;
 mod calls;
 mod chapters;
 mod client;
@@ -32,6 +33,6 @@ pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};
 pub use wire::frame::{Frame, MAX_FRAME, Urgency, Wait};
 pub use wire::grid::Cell;
-pub use wire::{frame, keeping, meeting, proof};
+pub use wire::{bell, frame, keeping, meeting, proof};
 
 pub use crate::core::{Core, is_anothers, is_foreign};

@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],
-    &["keeper", "client"],
+    &["keeper", "client", "bells"],
     &["streams"],
     &["chapters", "health"],
     &["core"],

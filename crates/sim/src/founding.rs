@@ -44,7 +44,7 @@ impl Founding {
         let stores = members[..listed].iter();
         let stores =
             stores.map(|(node, credential, key)| (key, credential.clone(), node.address()));
-        let directory = mint::provision(mint.charter(), stores);
+        let directory = mint::provision_running(mint.charter(), stores);
         let founding = Self { charter: Arc::new(mint.charter().clone()), mint, directory };
         let setups = members.into_iter().map(|(node, credential, identity)| {
             let stores = node.index() < settings.stores;

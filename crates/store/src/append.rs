@@ -116,7 +116,7 @@ impl Store {
             let (kind, stored_at, len) = match held {
                 None if stored_at >= horizon => whole,
                 None => {
-                    overdue.push(note_of(Entry { topic, key }, arrived, stored_at));
+                    overdue.extend(note_of(Entry { topic, key }, arrived, stored_at));
                     continue;
                 }
                 // The old frame goes with its segment, so a later date needs the record again.

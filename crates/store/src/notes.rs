@@ -46,13 +46,15 @@ pub struct Noted {
 /// A place on the ring, and something that has expired there.
 pub type Note = (u64, Expired);
 
-/// A pointer stands for its chapter too, which ends and closes before the pointer's date.
-pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) -> Note {
+/// A pointer stands for its chapter too, which ends and closes before the pointer's date. A
+/// watcher is nothing that a reader could miss.
+pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) -> Option<Note> {
     let whole_chapter = || Expired::up_to(arrived + (stored_at - key.sent_at), stored_at);
-    (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired::one(arrived, key) })
+    let expired = if topic.is_contents() { whole_chapter() } else { Expired::one(arrived, key) };
+    (!topic.is_watchers()).then_some((topic.prefix(), expired))
 }
 
-fn note_of_row(row: &Row) -> Note {
+fn note_of_row(row: &Row) -> Option<Note> {
     note_of(row.entry(), row.arrived(), row.stored_at())
 }
 
@@ -145,8 +147,9 @@ impl Store {
         for segment in segments {
             self.each_row(segment, span, Period::of(&(Stamp(0)..furthest)), |row| {
                 let at = (segment.facts.number, row.offset());
-                if horizons.iter().any(|&(horizon, end)| row.stored_at() < horizon && at < end) {
-                    let (place, expired) = note_of_row(row);
+                if horizons.iter().any(|&(horizon, end)| row.stored_at() < horizon && at < end)
+                    && let Some((place, expired)) = note_of_row(row)
+                {
                     found.entry(place).and_modify(|it| *it = it.and(expired)).or_insert(expired);
                 }
             })?;
@@ -169,12 +172,14 @@ impl Store {
 
     /// A segment that cannot be read must still go, and raises the floor.
     pub(crate) fn note_segment(&self, segment: &Segment) {
-        let add = |row: &Row| self.notes.write().add(note_of_row(row), &self.config);
+        let add = |row: &Row| {
+            note_of_row(row).into_iter().for_each(|it| self.notes.write().add(it, &self.config))
+        };
         if self.each_row(segment, Span::ALL, Period::ALL, add).is_err() {
             let (facts, mut notes) = (&segment.facts, self.notes.write());
             let key = Key::first_at(facts.sent.first);
-            let pointers = segment.contents().into_iter().map(|topic| {
-                note_of(Entry { topic, key }, facts.arrived.last, facts.stored.last).1
+            let pointers = segment.contents().into_iter().filter_map(|topic| {
+                Some(note_of(Entry { topic, key }, facts.arrived.last, facts.stored.last)?.1)
             });
             let all =
                 pointers.fold(Expired::up_to(facts.arrived.last, facts.sent.last), Expired::and);

@@ -122,7 +122,7 @@ pub(super) fn create(
         founding.extend(founds.then_some((identity, credential, address(index))));
     }
     let founding = founding.iter().map(|(key, credential, at)| (key, credential.clone(), *at));
-    write_json(&dir.join(DIRECTORY), &mint::provision(mint.charter(), founding))?;
+    write_json(&dir.join(DIRECTORY), &mint::provision_running(mint.charter(), founding))?;
     write_json(&dir.join(CHARTER), mint.charter())?;
     Ok(Manifest { nodes })
 }

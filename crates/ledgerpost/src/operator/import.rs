@@ -63,7 +63,10 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
     let (sender, mut records) = mpsc::channel(MAX_IMPORT);
     let reader = std::thread::spawn(move || {
         let send = |record: Record, stored_at: Stamp| {
-            if stored_at >= horizon && !record.topic().is_contents() {
+            if stored_at >= horizon
+                && !record.topic().is_contents()
+                && !record.topic().is_watchers()
+            {
                 _ = sender.blocking_send((record, stored_at));
             }
         };

@@ -262,6 +262,10 @@ impl Errand {
         let (first, Task { work, lane, probes, .. }) = (self.attempts == 0, &mut self.task);
         let lacking = if probes.is_some() && !first { 1 } else { self.quorum.lacking() };
         let mut need = lacking.max(1).min(slots.len());
+        // A watcher also goes to the spare that would take a failed home's messages.
+        need += usize::from(
+            first && need < slots.len() && !work.is_read() && work.topic().is_watchers(),
+        );
         if let Work::Read(read) = work {
             let has_fourth = slots
                 .get(need)

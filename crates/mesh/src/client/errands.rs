@@ -147,6 +147,10 @@ impl<P: Publishers> Errands<P> {
         self.attempt(cx, number);
     }
 
+    pub fn nonce(&self) -> [u8; 8] {
+        self.nonce.to_le_bytes()
+    }
+
     pub fn handle_outcome(&mut self, cx: &mut Context, ticket: Ticket, outcome: Outcome) {
         let strained = self.is_strained(cx.net.now);
         let Some(entry) = self.table.get_mut(&ticket.errand) else { return };

@@ -102,6 +102,8 @@ pub enum Action {
         findings: Vec<(NodeId, Finding)>,
         is_whole: bool,
     },
+    /// The answer to [`Client::watch`].
+    Watched(TopicId, Result<(), Refusal>),
     /// This neighbour's directory differs from ours.
     Reconcile(NodeId),
 }
@@ -124,6 +126,7 @@ enum Purpose {
     /// Another part, with its ticket.
     Inquiry(u64),
     Consultation(Call),
+    Watch(TopicId),
     Probe,
 }
 
@@ -259,6 +262,18 @@ impl Client {
         let whom = if all { Whom::Exactly(group.to_vec()) } else { Whom::Any };
         let task = self.task(cx, work, whom, cx.net.now + CONSULTATION, None);
         self.errands.start(cx, Purpose::Consultation(call), task);
+    }
+
+    /// Publishes this node's `watcher` of `topic`. Answered by [`Action::Watched`].
+    pub fn watch(&mut self, cx: &mut Context, topic: TopicId, watcher: Record) {
+        let task =
+            self.task(cx, Work::Store(watcher.into()), Whom::Any, cx.net.now + DEADLINE, None);
+        self.errands.start(cx, Purpose::Watch(topic), Task { gated: true, ..task });
+    }
+
+    /// That of this node's latest request.
+    pub fn nonce(&self) -> [u8; 8] {
+        self.errands.nonce()
     }
 
     /// Publishes a record that has been tried elsewhere.
@@ -445,6 +460,7 @@ impl Client {
     ) {
         if let (Work::Store(bundle), Err(_)) = (&errand.task.work, result)
             && errand.traces.may_have_arrived()
+            && !matches!(purpose, Purpose::Watch(_))
         {
             let now = cx.net.now;
             let is_late = now >= errand.task.deadline && errand.traces.awaits_answers();
@@ -476,6 +492,7 @@ impl Client {
                 let (findings, is_whole) = (errand.quorum.into_findings(), result.is_ok());
                 self.actions.push_back(Action::Consulted { call, findings, is_whole });
             }
+            Purpose::Watch(topic) => self.actions.push_back(Action::Watched(topic, result)),
             Purpose::Retry(..) | Purpose::Probe => {}
         }
     }

@@ -10,7 +10,7 @@ use store::{Answer, Condition, DiskFault, Query, StoreError, Synced};
 use super::Core;
 use super::saved::Shelf;
 use crate::api::{Call, Reply};
-use crate::keeper::{Action, Host};
+use crate::keeper::{Action, Caller, Host};
 use crate::link::Links;
 use crate::machine::{LinkId, Output};
 use crate::transfer::{Served, Service, Transfer};
@@ -79,13 +79,17 @@ impl Core {
             Action::Stored { record, arrived } => {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, &record, arrived);
+                self.bells.handle_stored(self.now.instant, &record, arrived);
             }
             Action::Alarm(alarm) => {
                 let (chapters, cx) = self.chapters();
                 chapters.handle_alarm(&cx, alarm)
             }
             Action::FirstPointer => self.streams_on_regrouping(),
-            Action::Answered { ticket, result } => self.streams_on_answer(ticket, result),
+            Action::Answered { caller, result } => match caller {
+                Caller::Streams(ticket) => self.streams_on_answer(ticket, result),
+                Caller::Bells(ticket) => self.bells_on_answer(ticket, result),
+            },
             Action::Verdict { home, blame } => {
                 self.auditor(|auditor, cx| auditor.handle_inspected(cx, home, blame))
             }
@@ -142,6 +146,7 @@ impl Core {
     }
 
     pub(super) fn serve(&mut self, service: Service) {
+        self.bells.handle_service(self.now.instant, &service);
         let queued = match service.work {
             Work::Store(_) => self.feed_queue(service.work.topic()),
             Work::Read(_) => Duration::ZERO,
@@ -156,10 +161,10 @@ impl Core {
         keeper.serve(*now, &mut host, &service, queued);
     }
 
-    /// Reads the log for the streams.
-    pub(super) fn query(&mut self, ticket: u64, query: Query) {
+    /// Reads the log for another part.
+    pub(super) fn query(&mut self, caller: Caller, query: Query) {
         if let Some(keeper) = &mut self.keeper {
-            keeper.query(ticket, query);
+            keeper.query(caller, query);
         }
     }
 

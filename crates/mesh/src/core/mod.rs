@@ -4,6 +4,7 @@
 //! are due, and `*_tick` comes twice a second.
 
 mod auditor;
+mod bells;
 mod chapters;
 mod client;
 mod clock;
@@ -29,6 +30,7 @@ use membership::{Credential, Gossip};
 use self::saved::{Saved, Saving, Shelf};
 pub use self::saved::{is_anothers, is_foreign};
 use crate::api::{Call, Command, Counters, Reply};
+use crate::bells::Bells;
 use crate::calls::OpenCalls;
 use crate::chapters::Chapters;
 use crate::client::Client;
@@ -75,6 +77,7 @@ pub struct Core {
     auditor: Auditor,
     client: Client,
     keys: KeyCache,
+    bells: Bells,
     streams: Streams,
     chapters: Chapters,
     calls: OpenCalls,
@@ -104,6 +107,7 @@ impl Machine for Core {
             .min(self.overlay.next_wake())
             .min(self.transfer_next_wake())
             .min(self.client_next_wake())
+            .min(self.bells.next_wake())
             .min(self.streams_next_wake())
     }
 }
@@ -126,6 +130,8 @@ impl Core {
             setup.directory,
             saved.take(Shelf::Directory),
         );
+        let last_arrival = setup.store.as_ref().map(|store| store.condition.last_arrival);
+        let bells = Bells::new(last_arrival, fastrand::Rng::with_seed(setup.seed.swap_bytes()));
         let keeper = setup.store.map(|store| {
             ledger.allowances_mut().set_disk(store.condition.max_bytes, store.condition.bytes);
             let saved = crate::keeper::Saved {
@@ -189,6 +195,7 @@ impl Core {
             mismatches: Mismatches::default(),
             standstill: Standstill::default(),
             keys: KeyCache::default(),
+            bells,
             streams: Streams::default(),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
                 .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1))
@@ -288,6 +295,7 @@ impl Core {
             | Frame::Ended { .. }
             | Frame::Unsubscribe { .. }
             | Frame::Receipts(_) => self.on_stream_frame(id, frame),
+            Frame::Bell(parcel) => self.on_parcel(id, parcel),
             Frame::Unknown(_) => {}
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
@@ -356,12 +364,14 @@ impl Core {
             || self.streams_step()
             || self.clocks_step()
             || self.chapters_step()
+            || self.bells_step()
     }
 
     fn on_wake(&mut self) {
         self.turns_wake();
         self.client_wake();
         self.streams_wake();
+        self.bells.wake(self.now.instant);
         self.transfer_wake();
         self.overlay(Overlay::wake);
         if self.next_tick <= self.now.instant {
@@ -377,6 +387,7 @@ impl Core {
             self.saves_tick();
             self.keeper_tick();
             self.streams_tick();
+            self.bells.tick();
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
             self.turns_tick();

@@ -26,6 +26,7 @@ impl Core {
                     self.clocks.handle_link_up(self.now, id, link);
                 }
                 self.keeper_link_up(peer);
+                self.bells.handle_link_up(self.now.instant, &peer);
             }
             Action::Closed(id, link) => {
                 self.transfer_link_down(id, &link);

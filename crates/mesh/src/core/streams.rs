@@ -8,6 +8,7 @@ use store::{Answer, StoreError};
 use super::Core;
 use crate::api::{Call, Command};
 use crate::client;
+use crate::keeper::Caller;
 use crate::link::Link;
 use crate::machine::LinkId;
 use crate::streams::{Action, Streams, Surroundings};
@@ -35,7 +36,7 @@ impl Core {
                 self.send(link, frame)
             }
             Action::Reply(call, reply) => self.reply(call, reply),
-            Action::Query(ticket, query) => self.query(ticket, query),
+            Action::Query(ticket, query) => self.query(Caller::Streams(ticket), query),
             Action::Read(it) => self.read(it.reader, it.topic, it.extent, it.keepers),
             Action::Widen(it) => self.widen(it.reader, it.topic, it.page, it.cut),
             Action::Handover(it) => self.chapters.handle_handover(self.now.instant, *it),

@@ -78,7 +78,7 @@ pub enum Action {
     FirstPointer,
     /// The answer to [`Keeper::query`].
     Answered {
-        ticket: u64,
+        caller: Caller,
         result: Result<Answer, StoreError>,
     },
     /// [`Keeper::convicts`] may have changed. With `blame`, the ledger should hear of it.
@@ -88,6 +88,12 @@ pub enum Action {
     },
     /// Any of the replica's, but for its queries and copies.
     Replica(Box<replica::Action>),
+}
+
+/// Another part that reads the log, with its ticket.
+pub enum Caller {
+    Streams(u64),
+    Bells(u64),
 }
 
 /// What an earlier run saved.
@@ -140,7 +146,7 @@ enum Lookup {
     /// One of the replica's that has failed since this tick, to see whether it still does.
     Retry(u64),
     Inspections(inspection::Ticket),
-    Caller(u64),
+    Caller(Caller),
 }
 
 impl Keeper {
@@ -353,16 +359,21 @@ impl Keeper {
             Some(Lookup::Inspections(ticket)) => {
                 self.inspections.on_answer(ticket, result.ok(), &self.replica)
             }
-            Some(Lookup::Caller(ticket)) => {
-                self.actions.push_back(Action::Answered { ticket, result })
+            Some(Lookup::Caller(caller)) => {
+                self.actions.push_back(Action::Answered { caller, result })
             }
             Some(Lookup::Retry(_)) | None => {}
         }
     }
 
     /// Reads the log for another part. Answered by [`Action::Answered`].
-    pub fn query(&mut self, ticket: u64, query: Query) {
-        self.look_up(Lookup::Caller(ticket), query);
+    pub fn query(&mut self, caller: Caller, query: Query) {
+        self.look_up(Lookup::Caller(caller), query);
+    }
+
+    /// A date that has surely come.
+    pub fn today(&self) -> Stamp {
+        self.retention.expiry().now
     }
 
     /// If it may answer for `topic` under `view`: the arrival since which it has been caught up, and

@@ -240,7 +240,7 @@ impl Keeper {
                     + self.retention.head_start(topic);
             self.actions
                 .extend(self.weights.on_pointer(topic, stored_at).then_some(Action::FirstPointer));
-        } else {
+        } else if !topic.is_watchers() {
             let alarm = self.weights.on_stored(now.instant, &self.condition, topic, len);
             self.actions.extend(alarm.filter(|_| is_publish).map(Action::Alarm));
         }

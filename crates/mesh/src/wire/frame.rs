@@ -9,6 +9,7 @@ use ledger::Lane;
 use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::bell::Parcel;
 use crate::wire::bundle::Bundle;
 pub use crate::wire::keeping::*;
 use crate::wire::meeting;
@@ -129,6 +130,8 @@ pub enum Frame {
     Twin(Claim),
     Clock(Step),
     Standstill(Box<Halts>),
+    /// Bells or their answers, for the receiver or to be passed on.
+    Bell(Box<Parcel>),
 }
 
 base::extensible_enum!(Frame);

@@ -1,6 +1,7 @@
 //! Plain types that cross a link, which every part may use.
 
 pub mod arrival;
+pub mod bell;
 pub mod bundle;
 pub mod chapter;
 pub mod cursor;

@@ -74,7 +74,7 @@ impl Network {
                 it.address.expect("reachable"),
             )
         });
-        let directory = mint::provision(mint.charter(), listed);
+        let directory = mint::provision_running(mint.charter(), listed);
         let (charter, all) = (Arc::new(mint.charter().clone()), world.nodes().collect::<Vec<_>>());
         for &node in &all {
             let setup = world.setup_mut(node);

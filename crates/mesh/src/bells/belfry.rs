@@ -1,0 +1,422 @@
+//! A keeper's side: whom to ring for an arrival.
+//!
+//! The log has the watchers, and memory only caches those at positions where messages arrive. So there
+//! is no table to fill. All that is in memory may be lost: that costs further bells, and never fewer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use base::{Instant, Key, Map, NodeId, Record, Span, Stamp, TopicId};
+use hashlink::LinkedHashMap;
+use store::{Came, Direction, Entry, Query, Scan, Stored};
+
+use super::owed::{Limits, Owed, Peal};
+use super::roster::{Roster, State};
+use crate::api::DEADLINE;
+use crate::wire::bell::{Answer, Heed, Watcher};
+use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
+
+/// After a start, it rings again for what arrived this long before its last arrival.
+const RECALLED: Duration = Duration::from_secs(600);
+/// A roster is dropped after this time, so that its expired watchers go.
+const ROSTER_LIFE: Duration = Duration::from_secs(6 * 3600);
+/// Rosters that the disk reads at once.
+const READINGS: usize = 16;
+/// Records or arrivals in one query.
+const PAGE: usize = 2048;
+
+/// What it may keep in memory.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// The [weight](Roster::weight) of all rosters, of about 100 B each, and of one.
+    pub cached: usize,
+    pub roster: usize,
+    /// Rosters that wait to be read.
+    pub unread: usize,
+    pub owed: Limits,
+}
+
+impl Room {
+    const USUAL: Self = Self {
+        cached: 1 << 19,
+        roster: 1 << 17,
+        unread: 4096,
+        owed: Limits { bells: 1 << 18, listeners: 1 << 16 },
+    };
+}
+
+pub struct Belfry {
+    room: Room,
+    /// By position. The one with the oldest arrival is first.
+    rosters: LinkedHashMap<u64, Box<Roster>>,
+    weight: usize,
+    /// The last number of an arrival or a bell.
+    number: u64,
+    /// Rosters that need the disk, and those whose query has failed since the last tick.
+    unread: VecDeque<u64>,
+    failed: Vec<u64>,
+    /// The open queries. Each reads a roster, or else is the review's.
+    queries: Map<u64, Option<u64>>,
+    tickets: u64,
+    review: Review,
+    /// Topics whose watchers wait for their turn.
+    turns: BTreeSet<(Instant, TopicId)>,
+    pub owed: Owed,
+}
+
+/// Goes through the log for arrivals that may not have been rung.
+#[derive(Default)]
+struct Review {
+    /// The first arrival of the pass that is under way, and where that has got to.
+    pass: Option<(Stamp, Option<Entry>)>,
+    /// That of the next.
+    next: Option<Stamp>,
+    /// It waits for the disk, or after a failure for the next tick.
+    is_waiting: bool,
+}
+
+impl Belfry {
+    /// Its numbers follow `number`, which differs at each start.
+    pub fn new(last_arrival: Stamp, number: u64) -> Self {
+        Self::with_room(Room::USUAL, last_arrival, number)
+    }
+
+    fn with_room(room: Room, last_arrival: Stamp, number: u64) -> Self {
+        let (rosters, weight, unread, failed, queries, tickets, turns) = Default::default();
+        let next = (last_arrival > Stamp(0)).then(|| last_arrival - RECALLED);
+        let (review, owed) = (Review { next, ..Review::default() }, Owed::new(room.owed));
+        Self {
+            room,
+            rosters,
+            weight,
+            number,
+            unread,
+            failed,
+            queries,
+            tickets,
+            review,
+            turns,
+            owed,
+        }
+    }
+
+    pub fn on_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
+        if let Some(watcher) = Watcher::of(record) {
+            self.on_watcher(now, watcher, Came::of(arrived));
+        } else if Came::of(arrived) != Came::Backdated {
+            self.on_arrival(now, Entry { topic: record.topic(), key: record.key() }, arrived);
+        }
+    }
+
+    /// The listener wants bells for `topic`, and reads all that has arrived so far.
+    pub fn rearm(&mut self, now: Instant, listener: NodeId, topic: TopicId, nonce: [u8; 8]) {
+        if let Some(debt) = self.owed.debt(&listener, topic) {
+            debt.rearmed = debt.rearmed.filter(|last| follows(*last, nonce)).or(Some(nonce));
+            self.owed.on_sign_of_life(now, &listener);
+        }
+        let roll = self.rosters.get_mut(&topic.prefix()).and_then(|it| it.rolls.get_mut(&topic));
+        if let Some(roll) = roll
+            && let Some(ear) = roll.ears.get_mut(&listener).filter(|it| it.state == State::Stopped)
+        {
+            ear.told = roll.number;
+            roll.arm(listener);
+        }
+    }
+
+    /// They have come `via` that neighbour.
+    pub fn on_answers(
+        &mut self,
+        now: Instant,
+        (listener, via): (NodeId, Option<ShortId>),
+        nonce: [u8; 8],
+        answers: &[Answer],
+    ) {
+        let mut settled = 0;
+        for &Answer { topic, number, heed } in answers {
+            let entries = self.owed.entries(&listener);
+            let Some(debt) = self.owed.settle(&listener, topic, number) else { continue };
+            settled += 1;
+            let stops = heed == Heed::Stop && debt.rearmed.is_none_or(|last| follows(nonce, last));
+            let roll =
+                self.rosters.get_mut(&topic.prefix()).and_then(|it| it.rolls.get_mut(&topic));
+            let Some(roll) = roll.filter(|it| it.ears.contains_key(&listener)) else {
+                if number < debt.bell.number && !stops {
+                    self.owed.add(now, listener, entries, debt.bell);
+                }
+                continue;
+            };
+            let ear = &mut roll.ears[&listener];
+            if let Some(via) = via.filter(|it| *it != ear.entries[0]) {
+                ear.entries = [via, ear.entries[0]];
+            }
+            if ear.state == State::Rung {
+                // Its roster may be newer than the bell's last news.
+                ear.told = if number < debt.bell.number { 0 } else { number };
+                if stops {
+                    ear.state = State::Stopped;
+                } else {
+                    roll.arm(listener);
+                    self.ring(now, topic);
+                }
+            }
+        }
+        self.owed.on_answered(now, &listener, settled);
+    }
+
+    /// The answer to a query, unless that has failed. Watchers that were stored before `expired` have.
+    pub fn on_found(
+        &mut self,
+        now: Instant,
+        expired: Stamp,
+        ticket: u64,
+        found: Option<store::Answer>,
+    ) {
+        match (self.queries.swap_remove(&ticket), found) {
+            (Some(Some(position)), Some(store::Answer::Records { records, more })) => {
+                self.on_page(now, position, (&records, more), expired)
+            }
+            (Some(Some(position)), _) => self.failed.push(position),
+            (Some(None), Some(store::Answer::Entries { entries, more })) => {
+                self.on_reviewed(now, &entries, more)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.turns.first().map_or(Instant::MAX, |it| it.0).min(self.owed.next_wake())
+    }
+
+    pub fn wake(&mut self, now: Instant) {
+        while let Some(&(_, topic)) = self.turns.first().filter(|it| it.0 <= now) {
+            self.turns.pop_first();
+            self.ring(now, topic);
+        }
+        self.owed.wake(now);
+    }
+
+    pub fn tick(&mut self) {
+        self.unread.extend(self.failed.drain(..));
+        self.review.is_waiting = self.queries.values().any(Option::is_none);
+        self.owed.check();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.owed.is_idle()
+            && self.owed.dropped.is_empty()
+            && !self.may_read()
+            && !self.may_review()
+    }
+
+    pub fn take_query(&mut self) -> Option<(u64, Query)> {
+        let (position, query) = if self.may_read() {
+            let position = self.unread.pop_front()?;
+            let from = self.rosters[&position].reached.expect("it is unread");
+            let topic = TopicId((u128::from(position) << 64).to_be_bytes()).watchers();
+            let (direction, until, had) = (Direction::Older, Stamp::MAX, None);
+            let scan =
+                Scan { topic, from, direction, until, had, limit: PAGE, max_bytes: MAX_ANSWER };
+            (Some(position), Query::Page(scan))
+        } else if self.may_review() {
+            let Review { pass, next, is_waiting } = &mut self.review;
+            let (since, after) = pass.or_else(|| Some((next.take()?, None)))?;
+            (*pass, *is_waiting) = (Some((since, after)), true);
+            (
+                None,
+                Query::Arrived { span: Span::ALL, since, after, limit: PAGE.min(self.room.unread) },
+            )
+        } else {
+            return None;
+        };
+        self.tickets += 1;
+        self.queries.insert(self.tickets, position);
+        Some((self.tickets, query))
+    }
+
+    pub fn take_peal(&mut self, now: Instant) -> Option<Peal> {
+        while let Some((listener, topic)) = self.owed.dropped.pop() {
+            let roll =
+                self.rosters.get_mut(&topic.prefix()).and_then(|it| it.rolls.get_mut(&topic));
+            if let Some(roll) = roll
+                && roll.ears.get(&listener).is_some_and(|it| it.state == State::Rung)
+            {
+                roll.arm(listener);
+                self.ring(now, topic);
+            }
+        }
+        let Self { rosters, owed, number, .. } = self;
+        owed.take_peal(|listener, bell| {
+            let Some(roster) = rosters.get_mut(&bell.topic.prefix()) else { return };
+            let Some(roll) = roster.rolls.get_mut(&bell.topic) else { return };
+            if let Some(ear) = roll.ears.get_mut(listener).filter(|it| it.state == State::Rung)
+                && std::mem::replace(&mut ear.told, roll.number) < roll.number
+            {
+                *number += 1;
+                *bell = roster.news.bell(bell.topic, *number);
+            }
+        })
+    }
+
+    fn may_read(&self) -> bool {
+        !self.unread.is_empty() && self.queries.len() < READINGS
+    }
+
+    fn may_review(&self) -> bool {
+        let Review { pass, next, is_waiting } = self.review;
+        (pass.is_some() || next.is_some())
+            && !is_waiting
+            && self.unread.is_empty()
+            && self.failed.is_empty()
+    }
+
+    fn on_watcher(&mut self, now: Instant, watcher: Watcher, came: Came) {
+        let Watcher { listener, topic, entries } = watcher;
+        let Some(roster) = self.rosters.get_mut(&topic.prefix()) else { return };
+        // Its listener reads once its publish has ended, which a copy may follow by any time.
+        let has_read = came == Came::Published && now - roster.news.at > DEADLINE;
+        self.weight -= roster.weight();
+        roster.add(watcher, has_read);
+        self.weight += roster.weight();
+        let roll = &mut roster.rolls[&topic];
+        let ear = &mut roll.ears[&listener];
+        if came == Came::Published {
+            ear.entries = entries;
+        } else if ear.state == State::Stopped {
+            roll.arm(listener);
+        } else if let Some(debt) = self.owed.debt(&listener, topic) {
+            debt.rearmed = Some(UNKNOWN_NONCE);
+        }
+        self.ring(now, topic);
+        self.make_room(now, topic.prefix());
+    }
+
+    fn on_arrival(&mut self, now: Instant, Entry { topic, key }: Entry, arrived: Stamp) {
+        let position = topic.prefix();
+        if topic.is_watchers() {
+            return;
+        }
+        let is_old = |it: &Roster| now - it.made > ROSTER_LIFE || it.shed.is_some();
+        if self.rosters.get(&position).is_some_and(|it| it.reached.is_none() && is_old(it)) {
+            self.evict(now, position);
+        }
+        let roster = match self.rosters.to_back(&position) {
+            Some(roster) => roster,
+            None if self.unread.len() + self.failed.len() >= self.room.unread => {
+                self.review.next = Some(self.review.next.map_or(arrived, |it| it.min(arrived)));
+                return;
+            }
+            None => {
+                let roster = Roster::new(now);
+                self.weight += roster.weight();
+                self.unread.push_back(position);
+                self.rosters.entry(position).or_insert(roster.into())
+            }
+        };
+        self.number += 1;
+        roster.news.note((self.number, now), (arrived, Print::of(key), topic));
+        let concerned = roster.concerned(topic);
+        concerned.iter().for_each(|it| roster.rolls[it].number = self.number);
+        concerned.into_iter().for_each(|it| self.ring(now, it));
+    }
+
+    fn on_page(
+        &mut self,
+        now: Instant,
+        position: u64,
+        (page, more): (&[Stored], bool),
+        expired: Stamp,
+    ) {
+        let roster = &mut self.rosters[&position];
+        self.weight -= roster.weight();
+        let live = page.iter().filter(|it| it.stored_at >= expired);
+        let watchers: Vec<_> = live.filter_map(|it| Watcher::of(&it.record)).collect();
+        watchers.iter().for_each(|it| roster.add(*it, false));
+        self.weight += roster.weight();
+        roster.reached = page.last().filter(|_| more).map(|it| it.record.key());
+        if roster.reached.is_none() && roster.shed.is_some_and(|it| it < roster.news.number) {
+            // Those that were shed have missed an arrival.
+            (roster.reached, roster.shed) = (Some(Key::MAX), None);
+        }
+        self.unread.extend(roster.reached.map(|_| position));
+        watchers.iter().for_each(|it| self.ring(now, it.topic));
+        self.make_room(now, position);
+    }
+
+    fn on_reviewed(&mut self, now: Instant, entries: &[(Entry, Stamp)], more: bool) {
+        entries.iter().for_each(|&(entry, arrived)| self.on_arrival(now, entry, arrived));
+        let last = entries.last().filter(|_| more).map(|&(entry, _)| {
+            let roster = self.rosters.get(&entry.topic.prefix());
+            let is_unwatched = entry.topic.is_watchers()
+                || roster
+                    .is_some_and(|it| it.reached.is_none() && it.shed.is_none() && it.len == 0);
+            if is_unwatched { Entry { key: Key::MAX, ..entry } } else { entry }
+        });
+        let Review { pass, is_waiting, .. } = &mut self.review;
+        (*pass, *is_waiting) =
+            (pass.zip(last).map(|((since, _), last)| (since, Some(last))), false);
+    }
+
+    /// Rings those of the topic's watchers that have news, as far as it is their turn.
+    fn ring(&mut self, now: Instant, topic: TopicId) {
+        let Some(roster) = self.rosters.get_mut(&topic.prefix()) else { return };
+        let Some(roll) = roster.rolls.get_mut(&topic) else { return };
+        for (listener, entries) in roll.take_turn(now) {
+            self.number += 1;
+            self.owed.add(now, listener, entries, roster.news.bell(topic, self.number));
+        }
+        self.turns.extend(roll.next_turn().map(|at| (at, topic)));
+    }
+
+    /// The roster at `position` has grown.
+    fn make_room(&mut self, now: Instant, position: u64) {
+        if self.rosters[&position].weight() > self.room.roster {
+            self.shed(now, position);
+        }
+        let mut spared = 0;
+        while self.weight > self.room.cached && spared < self.rosters.len() {
+            let (&oldest, roster) = self.rosters.front().expect("they have weight");
+            if roster.reached.is_none() {
+                self.evict(now, oldest);
+            } else {
+                self.shed(now, oldest);
+                self.rosters.to_back(&oldest);
+                spared += 1;
+            }
+        }
+    }
+
+    fn evict(&mut self, now: Instant, position: u64) {
+        self.shed(now, position);
+        self.weight -= self.rosters.remove(&position).expect("it is cached").weight();
+    }
+
+    /// Forgets a roster's watchers, once all that have news are owed a bell.
+    fn shed(&mut self, now: Instant, position: u64) {
+        let roster = &mut self.rosters[&position];
+        if roster.len == 0 {
+            return;
+        }
+        self.weight -= roster.weight();
+        for (topic, roll) in std::mem::take(&mut roster.rolls) {
+            for (listener, entries) in roll.untold() {
+                self.number += 1;
+                self.owed.add(now, listener, entries, roster.news.bell(topic, self.number));
+            }
+        }
+        roster.len = 0;
+        roster.shed.get_or_insert(roster.news.number);
+        self.weight += roster.weight();
+    }
+}
+
+/// No node's requests follow it.
+const UNKNOWN_NONCE: [u8; 8] = [0xff; 8];
+
+/// Whether a node has used `nonce` no earlier than `other`. Those of different lives have no order.
+fn follows(nonce: [u8; 8], other: [u8; 8]) -> bool {
+    let [nonce, other] = [nonce, other].map(u64::from_le_bytes);
+    nonce >> 32 == other >> 32 && nonce >= other
+}
+
+#[cfg(test)]
+mod tests;

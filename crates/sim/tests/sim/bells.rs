@@ -1,0 +1,293 @@
+//! Keepers ring for watchers. The listeners here are scripts in front of a real core.
+
+use std::sync::{Arc, Mutex};
+
+use base::{Identity, Instant, Map, NodeId, Now, TopicId};
+use checker::adversary::{Filter, Pass, filter};
+use mesh::bell::{Answer, Heed, Note, Parcel, Watcher};
+use mesh::proof::SharedKey;
+use mesh::{Command, Core, Frame, Input, LinkId, Output, Start};
+use sim::{Blocks, Disk, Role};
+
+use super::*;
+
+/// When each bell came, to whom, for which topic and from which keeper.
+type Rings = Arc<Mutex<Vec<(Instant, NodeId, TopicId, NodeId)>>>;
+
+/// Answers every bell by the way that it came.
+struct Listener {
+    identity: Arc<Identity>,
+    rings: Rings,
+}
+
+impl Filter for Listener {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        let me = self.identity.id();
+        if let Input::Frame { link, frame: Frame::Bell(parcel) } = &input
+            && parcel.to == me
+            && let key = SharedKey(self.identity.shared_key(&parcel.from).unwrap())
+            && let Some(Note::Bells(bells)) = parcel.open(&key)
+        {
+            let rings = bells.iter().map(|it| (now.instant, me, it.topic, parcel.from));
+            self.rings.lock().unwrap().extend(rings);
+            let answer = |it: &mesh::bell::Bell| Answer {
+                topic: it.topic,
+                number: it.number,
+                heed: Heed::Armed,
+            };
+            let note = Note::Answers { nonce: [0; 8], answers: bells.iter().map(answer).collect() };
+            let frame = Frame::Bell(Parcel::seal(me, parcel.from, &key, &note).into());
+            return pass.outward(Output::Send { link: *link, frame });
+        }
+        pass.inward(input);
+    }
+}
+
+/// Sends no bell, its own or another's.
+struct Mute;
+
+impl Filter for Mute {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !matches!(output, Output::Send { frame: Frame::Bell(_), .. }) {
+            pass.outward(output);
+        }
+    }
+}
+
+struct Net {
+    world: World,
+    listeners: Vec<Node>,
+    rings: Rings,
+}
+
+impl Net {
+    /// All relays but the first listen, and the first `mutes` stores keep quiet.
+    fn new(settings: Settings, mutes: usize) -> Self {
+        let (mut world, rings) = (World::new(settings), Rings::default());
+        let listeners = world.relays().split_off(1);
+        for &node in &listeners {
+            let rings = rings.clone();
+            world.set_build(
+                node,
+                Arc::new(move |setup, now| {
+                    let listener =
+                        Listener { identity: setup.identity.clone(), rings: rings.clone() };
+                    filter(Box::new(Core::new(setup, now)), listener)
+                }),
+            );
+        }
+        for node in world.stores().into_iter().take(mutes) {
+            world.set_build(
+                node,
+                Arc::new(|setup, now| filter(Box::new(Core::new(setup, now)), Mute)),
+            );
+        }
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        world.run_for(5 * SECOND);
+        Self { world, listeners, rings }
+    }
+
+    /// Every listener watches, and names no entries.
+    fn watch(&mut self, topic: &Topic) {
+        let mut calls = Vec::new();
+        for &node in &self.listeners {
+            let entries = [Watcher::NO_ENTRY; 2];
+            let watcher = Watcher { listener: self.world.id(node), topic: topic.id(), entries };
+            let record = watcher.record(self.world.wall(node, self.world.now()), 0);
+            calls.push(self.world.command(node, Command::Publish(record)));
+        }
+        for call in calls {
+            assert!(matches!(self.world.wait(call), Reply::Published(Ok(_))));
+        }
+    }
+
+    fn publish(&mut self, topic: &Topic) -> Result<(), Refusal> {
+        self.rings.lock().unwrap().retain(|it| it.2 != topic.id());
+        self.world.publish(self.world.relays()[0], topic, b"news").map(drop)
+    }
+
+    /// The keepers that have rung each listener since the topic's last publish.
+    fn rung(&self, topic: &Topic) -> Vec<Vec<NodeId>> {
+        let rings = self.rings.lock().unwrap();
+        let of = |node: &Node| {
+            let own = rings.iter().filter(|it| (it.1, it.2) == (self.world.id(*node), topic.id()));
+            own.map(|it| it.3).collect()
+        };
+        self.listeners.iter().map(of).collect()
+    }
+
+    fn has_rung(&self, topic: &Topic) -> bool {
+        self.rung(topic).iter().all(|keepers| !keepers.is_empty())
+    }
+
+    fn keepers(&self, topic: &Topic) -> Vec<Node> {
+        let keepers = &self.world.setup(Node(0)).directory.group(topic.id().prefix()).keepers;
+        keepers.iter().map(|id| self.world.node(*id).unwrap()).collect()
+    }
+}
+
+fn with_cells(seed: u64) -> Settings {
+    Settings { cells: Some(4), ..lossy(seed, 40, 24) }
+}
+
+#[test]
+fn each_home_rings_once_for_a_message_and_then_all_is_silent() {
+    for settings in [Settings::default(), Settings { wires: Wires::default(), ..with_cells(1) }] {
+        let mut net = Net::new(settings, 0);
+        net.watch(&topic(0));
+        let mut homes: Vec<_> =
+            net.keepers(&topic(0))[..3].iter().map(|it| net.world.id(*it)).collect();
+        homes.sort();
+        for _ in 0..3 {
+            net.publish(&topic(0)).unwrap();
+            net.world.run_for(SECOND / 4);
+            assert!(net.has_rung(&topic(0)));
+            net.world.run_for(30 * SECOND);
+            for mut keepers in net.rung(&topic(0)) {
+                keepers.sort();
+                assert_eq!(keepers, homes);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_bell_outlasts_an_outage_of_its_listener_and_a_power_cut_of_all_stores() {
+    for seed in 0..3 {
+        let mut net = Net::new(with_cells(seed), 0);
+        net.watch(&topic(0));
+        let cut = net.world.partition(&net.listeners, Blocks::Both);
+        net.world.run_for(20 * SECOND);
+        net.publish(&topic(0)).unwrap();
+        net.world.run_for(20 * SECOND);
+        let stores = net.world.stores();
+        stores.iter().for_each(|&store| net.world.power_cut(store));
+        stores.iter().for_each(|&store| net.world.start(store));
+        net.world.run_for(20 * SECOND);
+        assert!(net.rung(&topic(0)).iter().all(Vec::is_empty));
+        net.world.heal(cut);
+        net.world.run_for(20 * SECOND);
+        assert!(net.has_rung(&topic(0)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_bell_finds_its_way_past_stores_that_drop_all_bells() {
+    for seed in 0..3 {
+        let mut net = Net::new(with_cells(seed), 6);
+        let is_sound = |it: &Topic| net.keepers(it).iter().filter(|it| it.0 < 6).count() <= 1;
+        let topics: Vec<_> = (0..10).map(topic).filter(is_sound).collect();
+        topics.iter().for_each(|it| net.watch(it));
+        topics.iter().for_each(|it| net.publish(it).unwrap());
+        net.world.run_for(16 * SECOND);
+        assert!(topics.iter().all(|it| net.has_rung(it)), "seed {seed}");
+    }
+}
+
+/// A lost watcher would be silent. One store never rings, and there is no renewal.
+#[test]
+fn watchers_outlast_empty_disks_restarts_and_the_replacement_of_their_keepers() {
+    for seed in 0..4 {
+        let (mut net, mut rng) = (Net::new(lossy(seed, 7, 4), 1), fastrand::Rng::with_seed(seed));
+        let (topics, mut stores) = (Vec::from_iter((0..12).map(topic)), net.world.stores());
+        topics.iter().for_each(|it| net.watch(it));
+        for round in 0..16 {
+            let store = stores[rng.usize(1..stores.len())];
+            let mut down = None;
+            match rng.u8(..5) {
+                0 => {
+                    net.world.power_cut(store);
+                    net.world.swap_disk(store, Disk::default());
+                    net.world.start(store);
+                }
+                1 => {
+                    net.world.power_cut(store);
+                    down = Some(store);
+                }
+                2 => {
+                    stores.iter().for_each(|&it| net.world.kill(it));
+                    stores.iter().for_each(|&it| net.world.start(it));
+                }
+                _ => {
+                    let newcomer = net.world.add(Role::Store);
+                    net.world.start(newcomer);
+                    net.world.run_for(20 * SECOND);
+                    net.world.command(store, Command::Leave);
+                    net.world.run_for(40 * SECOND);
+                    net.world.stop(store);
+                    stores.retain(|it| *it != store);
+                    stores.push(newcomer);
+                }
+            }
+            net.world.run_for(rng.u32(..8) * SECOND);
+            for topic in &topics {
+                net.publish(topic).unwrap();
+            }
+            net.world.run_for(5 * SECOND);
+            assert!(topics.iter().all(|it| net.has_rung(it)), "seed {seed}, round {round}");
+            down.into_iter().for_each(|store| net.world.start(store));
+            net.world.settle(60 * SECOND).unwrap();
+        }
+    }
+}
+
+/// The watcher is on one home and both spares, and the message on the three homes.
+#[test]
+fn a_watcher_that_two_homes_missed_is_rung_though_the_third_keeps_quiet() {
+    for seed in 0..4 {
+        let mut net = Net::new(lossy(seed, 5, 3), 1);
+        let topic = (0..).map(topic).find(|it| net.keepers(it)[0] == Node(0)).unwrap();
+        let cut = net.world.partition(&net.keepers(&topic)[1..3], Blocks::Both);
+        net.watch(&topic);
+        net.world.heal(cut);
+        net.publish(&topic).unwrap();
+        net.world.run_for(10 * SECOND);
+        assert!(net.has_rung(&topic), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_watcher_that_has_expired_is_no_missed_message() {
+    let mut net = Net::new(Settings { retention: 60 * SECOND, ..Settings::default() }, 0);
+    let reader = net.listeners[0];
+    let cursor = net.world.page(reader, &topic(0), Start::Latest, 10).unwrap().newer;
+    net.watch(&topic(0));
+    net.world.run_for(300 * SECOND);
+    assert!(!net.world.page(reader, &topic(0), Start::After(cursor), 10).unwrap().expired);
+}
+
+#[test]
+fn a_node_that_wants_no_bell_gets_one_from_each_home_until_it_reads() {
+    let mut world = World::new(Settings::default());
+    let (node, bells) = (world.relays()[0], Arc::new(Mutex::new(Map::<LinkId, usize>::default())));
+    struct Counter(Arc<Mutex<Map<LinkId, usize>>>);
+    impl Filter for Counter {
+        fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+            if let Input::Frame { link, frame: Frame::Bell(_) } = input {
+                *self.0.lock().unwrap().entry(link).or_default() += 1;
+            }
+            pass.inward(input);
+        }
+    }
+    let counts = bells.clone();
+    world.set_build(
+        node,
+        Arc::new(move |setup, now| {
+            filter(Box::new(Core::new(setup, now)), Counter(counts.clone()))
+        }),
+    );
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let mut net = Net { world, listeners: vec![node], rings: Rings::default() };
+    net.watch(&topic(0));
+    for expected in 1..3 {
+        for _ in 0..5 {
+            net.publish(&topic(0)).unwrap();
+            net.world.run_for(5 * SECOND);
+        }
+        assert_eq!(Vec::from_iter(bells.lock().unwrap().values().copied()), [expected; 3]);
+        let cursor = net.world.page(node, &topic(0), Start::Latest, 10).unwrap().newer;
+        net.world.page(node, &topic(0), Start::After(cursor), 10).unwrap();
+    }
+}
