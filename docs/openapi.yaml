@@ -1340,6 +1340,92 @@ paths:
         "204": { description: Set. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/users/{name}/reset:
+    post:
+      operationId: resetUser
+      summary: End all of a user's tokens, and make a link by which she gets another. Admin only.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The code, for `sign_up`. It works once.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [code, expires_at]
+                properties:
+                  code: { type: string }
+                  expires_at: { $ref: "#/components/schemas/Time" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/siblings:
+    get:
+      operationId: siblings
+      summary: List the nodes at which this token works. One that has siblings refuses while it hears no neighbour.
+      responses:
+        "200":
+          description: With this node. The list is empty if it has no siblings, and for the admin token.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [node, siblings]
+                properties:
+                  node: { $ref: "#/components/schemas/NodeId" }
+                  siblings: { $ref: "#/components/schemas/Siblings" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: joinSiblings
+      summary: Make this node a sibling of those that have the secret. After a 503, repeat it. Admin only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [secret, url]
+              properties:
+                secret: { type: string }
+                url: { type: string, description: Where users reach this node. }
+      responses:
+        "204": { description: It serves their users. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/siblings/{id}:
+    delete:
+      operationId: removeSibling
+      summary: Remove a sibling, which changes the secret. Admin only.
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/NodeId" } }
+      responses:
+        "204": { description: Removed. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/siblings-secret:
+    post:
+      operationId: siblingsSecret
+      summary: Get the secret with which other nodes become siblings of this one. Admin only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                url: { type: [string, "null"], description: "Where users reach this node, the first time and when that changes." }
+      responses:
+        "200":
+          description: It opens all users' accounts.
+          content:
+            application/json:
+              schema: { type: object, additionalProperties: false, required: [secret], properties: { secret: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/users-confirmation:
     post:
       operationId: confirmUsers
@@ -1437,6 +1523,15 @@ components:
 
   schemas:
     NodeId: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Siblings:
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [node, url]
+        properties:
+          node: { $ref: "#/components/schemas/NodeId" }
+          url: { type: string }
     MessageId: { type: string, pattern: "^[0-9a-f]{32}$" }
     Cursor: { type: string, pattern: "^[A-Za-z0-9_.-]+$", description: Opaque. Any node accepts it. }
     Time: { type: string, format: date-time }
@@ -1580,6 +1675,7 @@ components:
           required: [store_bytes, read_bytes, stores]
         budgets: { $ref: "#/components/schemas/Budgets" }
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
+        siblings: { $ref: "#/components/schemas/Siblings" }
         revocations_owed: { type: boolean, description: "The network has yet to store the revocation of some token." }
         users_restored: { type: boolean, description: "Users are kept out until the operator confirms them, since a revocation may be missing." }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }

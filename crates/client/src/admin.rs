@@ -38,6 +38,9 @@ pub struct Status {
     /// Stores in the directory.
     pub stores: usize,
     pub subscriptions: usize,
+    /// The nodes that serve its users, with itself. Empty if it is the only one.
+    #[serde(default)]
+    pub siblings: Vec<crate::Sibling>,
     /// The state of the log and of repair, for a store.
     pub store: Option<Value>,
     /// Totals since the node started, such as `publishes_acknowledged` and `wire_bytes_sent`.
@@ -98,6 +101,14 @@ pub struct User {
     pub rate: Option<u32>,
     /// Requests at once, after a pause. `None` asks for one second's worth.
     pub burst: Option<u32>,
+}
+
+/// A link by which a user gets a new token, once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reset {
+    /// For [`Endpoint::sign_up`].
+    pub code: String,
+    pub expires_at: String,
 }
 
 /// What a node means by `revocations_owed` in its status.
@@ -202,6 +213,12 @@ impl Endpoint {
         self.call(Method::DELETE, &user_path(name), Vec::new()).await.map(drop)
     }
 
+    /// Ends all of a user's tokens. She keeps her account.
+    pub async fn reset_user(&self, name: &str) -> Result<Reset, Error> {
+        let body = self.call(Method::POST, &(user_path(name) + "/reset"), Vec::new()).await?;
+        serde_json::from_slice(&body).map_err(Error::protocol)
+    }
+
     pub async fn accounts(&self) -> Result<Accounts, Error> {
         let mut all: Accounts = self.get("/v1/users").await?;
         while let Some(last) = all.users.last().filter(|_| all.more) {
@@ -235,7 +252,7 @@ impl Endpoint {
         serde_json::from_slice(&body).map_err(Error::protocol)
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         let body = self.call(Method::GET, path, Vec::new()).await?;
         serde_json::from_slice(&body).map_err(Error::protocol)
     }

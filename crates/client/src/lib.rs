@@ -21,12 +21,13 @@ mod message;
 pub mod notifications;
 mod outbox;
 mod seen;
+mod siblings;
 mod subscription;
 mod updates;
 pub mod wire;
 
 pub use admin::{
-    Account, Accounts, AddressStatus, Amounts, Checkpoint, Peer, REVOCATIONS_OWED, Status,
+    Account, Accounts, AddressStatus, Amounts, Checkpoint, Peer, REVOCATIONS_OWED, Reset, Status,
     USERS_RESTORED, User,
 };
 pub use client::Client;
@@ -34,5 +35,6 @@ pub use endpoint::{Endpoint, TOKEN_HEADER, system_trust};
 pub use error::{Code, Error, Refusal, invalid};
 pub use id::{Id, MessageId, NodeId};
 pub use message::{Message, Page};
+pub use siblings::{Sibling, Siblings};
 pub use subscription::{Event, Subscription};
 pub use wire::{Notice, Receipt, Start};

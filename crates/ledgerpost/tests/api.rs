@@ -270,6 +270,13 @@ async fn every_documented_operation_answers_as_documented() {
     spec.check(200, get(node, "/v1/users")).await;
     let topics = json!([{"topic": "general", "after": latest["newer"]}, {"topic": ""}]);
     spec.check(200, post(node, "/v1/updates").json(&json!({ "topics": topics }))).await;
+    spec.check(200, post(node, "/v1/users/bob/reset")).await;
+    let secret = post(node, "/v1/siblings-secret").json(&json!({ "url": node.api }));
+    let fields = json!({ "secret": spec.check(200, secret).await["secret"], "url": other.api });
+    spec.check(204, post(other, "/v1/siblings").json(&fields)).await;
+    spec.check(200, as_user("/v1/siblings")).await;
+    let sibling = format!("/v1/siblings/{}", other.id);
+    spec.check(204, request(node, &node.token, Method::DELETE, &sibling)).await;
     spec.check(204, request(node, &node.token, Method::DELETE, "/v1/users/ada")).await;
     spec.check(401, as_user(MESSAGES)).await;
 

@@ -96,7 +96,7 @@ pub enum Command {
     Leave,
     /// Has neighbours call this node back now. [`Status::address`] shows the outcome. Not answered.
     TestAddress,
-    /// Pings a few neighbours, if [none has been heard](Status::is_unheard) for a while. Not answered.
+    /// Pings a few neighbours, if [none has been heard](Status::silence) for a second. Not answered.
     Ping,
     /// Tells the fellows of this store that it will never run again. Answered by [`Reply::GivenUp`].
     GiveUp(NodeId),
@@ -256,6 +256,9 @@ pub struct Status {
     /// No neighbour has been heard for a while, so the node may be cut off and not know it.
     #[serde(skip)]
     pub is_unheard: bool,
+    /// Since any link was last heard.
+    #[serde(skip)]
+    pub silence: std::time::Duration,
     /// Trouble that leaves it ready.
     pub warning: Option<String>,
     /// Where another process is running with this store's key.

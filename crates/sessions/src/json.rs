@@ -106,6 +106,10 @@ impl<'a> Receipt<'a> {
     }
 }
 
+/// As every answer gives a time.
+#[derive(Serialize)]
+pub struct Time(#[serde(serialize_with = "rfc3339")] pub u64);
+
 fn rfc3339<S: Serializer>(micros: &u64, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(&humantime::format_rfc3339_micros(calendar_time(*micros)))
 }

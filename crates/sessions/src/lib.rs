@@ -14,6 +14,7 @@
 //! | `trails` | where IRC's channels have been |
 //! | `charges`, `brake`, `screening` | what a request costs, when it must wait, and what is left out |
 //! | `users_log` | the users' log, kept in the network |
+//! | `siblings` | the other nodes that serve those users |
 //! | `activity` | the console's history of the node's work |
 //! | `config`, `host`, [`json`] | settings, the node around, and the shapes of answers |
 
@@ -36,6 +37,7 @@ mod runs;
 mod screening;
 mod session;
 mod shared_pages;
+mod siblings;
 mod subscriptions;
 mod switch;
 mod topics;
@@ -139,7 +141,7 @@ impl Service {
         let Host { home, data, identity, is_throwaway, .. } = &host;
         let place = Place { home, data, identity, is_throwaway: *is_throwaway };
         let users = Users::open(&config.users, place, pools.clone())?;
-        let users_log = UsersLog::new(&host, &users)?;
+        let users_log = UsersLog::new(&host)?;
         let trails = Trails::open(host.data.join(trails::FOLDER))?;
         let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE))?;
         let max_backlog = users::bytes(config.users.max_backlog);
@@ -179,6 +181,7 @@ impl Service {
             self.record_activity(),
             self.follow_allowance(),
             self.clone().keep_users_log(),
+            self.clone().follow_siblings(),
             self.clone().save_topic_times(),
             self.clone().keep_users_file(),
             self.clone().roll_usage()
@@ -294,6 +297,7 @@ impl Service {
             idempotency_keys: self.keys.count(),
         });
         report["users_restored"] = self.users.progress().suspension().is_some().into();
+        report["siblings"] = serde_json::json!(self.users.siblings().addresses());
         report["revocations_owed"] = self.users.progress().owes_revocation.into();
         Ok(report)
     }

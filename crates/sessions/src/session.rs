@@ -325,13 +325,18 @@ impl Session {
         Ok(())
     }
 
+    /// The other nodes at which its token works.
+    pub fn siblings(&self) -> Vec<client::Sibling> {
+        self.service.siblings_of(&self.user)
+    }
+
     /// Every request passes here, and is charged to the user's rate. Returns the time.
     pub(super) fn admit(&self) -> Result<Instant, Refusal> {
         self.admit_many(1)
     }
 
     fn admit_many(&self, count: usize) -> Result<Instant, Refusal> {
-        self.user.check()?;
+        self.user.admit()?;
         let now = Instant::now();
         if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(now), count)) {
             return Err(self
@@ -395,7 +400,7 @@ impl Session {
             let dropped = u64::from(*reason == fell_behind());
             self.service.totals.api_clients_dropped.fetch_add(dropped, Relaxed);
         })?;
-        self.user.check()?;
+        self.user.admit()?;
         if mail.weight > BITE {
             self.unwritten.extend(self.lease(2 * mail.weight)?);
         }

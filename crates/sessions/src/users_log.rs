@@ -21,25 +21,33 @@ const MOST_PAUSE: Duration = Duration::from_secs(30);
 const SHORT_PAUSE: Duration = Duration::from_secs(1);
 /// Operators may shorten the retention, and a machine may sleep, so the log is read this often.
 const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
+/// Among siblings it is read this often, so that two reads can fail before the node's trust ends.
+const SIBLINGS_REST: Duration = Duration::from_secs(15);
 /// A read turns to the last topic if another fails, or takes this long.
 const HEDGE: Duration = Duration::from_secs(2);
 
 pub struct UsersLog {
-    topics: [Topic; TOPICS],
     old_topic: Topic,
-    /// How far each has been read, the old one last. A read that fails keeps what it has.
-    cursors: tokio::sync::Mutex<([Cursor; TOPICS], Cursor)>,
+    /// It is locked during a read, and while the node joins siblings.
+    pub reading: tokio::sync::Mutex<Reading>,
+}
+
+/// How far each topic has been read. A read that fails keeps what it has.
+pub struct Reading {
+    /// With the id of the key that has opened them.
+    log: Option<(users::Id, [Cursor; TOPICS])>,
+    old: Cursor,
 }
 
 impl UsersLog {
-    pub fn new(host: &Host, users: &Users) -> anyhow::Result<Self> {
-        let [a, b, c] = users.topics().map(|name| host.namespace.topic(&name));
-        let topics = [a?, b?, c?];
+    pub fn new(host: &Host) -> anyhow::Result<Self> {
         let old_topic = host.namespace.topic(&users::revocations_topic(&host.identity))?;
-        let start = |topic: &Topic| Cursor::at(topic.id(), Key::MIN);
-        let cursors = (topics.each_ref().map(start), start(&old_topic)).into();
-        Ok(Self { topics, old_topic, cursors })
+        Ok(Self { reading: Reading { log: None, old: start(&old_topic) }.into(), old_topic })
     }
+}
+
+pub fn start(topic: &Topic) -> Cursor {
+    Cursor::at(topic.id(), Key::MIN)
 }
 
 impl Service {
@@ -66,6 +74,7 @@ impl Service {
         if made.is_err() {
             self.with_users(move |users| users.release(claim)).await?;
         }
+        self.users.share().await;
         made
     }
 
@@ -85,7 +94,7 @@ impl Service {
         // So that it covers what the network has to say.
         _ = self.users.await_trust().await;
         let now = self.neighbours_time().await?;
-        self.with_users(move |users| users.confirm(now)).await
+        self.with_users(move |users| users.confirm(now)).await?
     }
 
     pub(super) async fn keep_users_log(self: Arc<Self>) {
@@ -96,7 +105,14 @@ impl Service {
         let (mut progress, started) = (self.users.watch(), Instant::now());
         loop {
             let retention = self.insist(|| self.read_users()).await;
-            let rest = LONGEST_REST.min(retention / 8).max(LEAST_PAUSE);
+            let had_siblings = self.users.progress().has_siblings;
+            let rest = if had_siblings { SIBLINGS_REST } else { LONGEST_REST };
+            let rest = rest.min(retention / 8).max(LEAST_PAUSE);
+            // Nobody can make it read without a pause.
+            let news = async {
+                tokio::time::sleep(LEAST_PAUSE).await;
+                self.users.await_wish_for_news().await;
+            };
             // Stores that restart with a shorter retention take a while to agree on it.
             let early = async {
                 _ = progress.wait_for(|it| it.is_in_use || it.doubt.is_some()).await;
@@ -105,6 +121,8 @@ impl Service {
             tokio::select! {
                 () = tokio::time::sleep(rest) => {}
                 () = early => {}
+                () = news => {}
+                () = self.await_progress(|it| it.has_siblings != had_siblings) => {}
                 () = self.users.await_wish_to_read() => {}
             }
         }
@@ -124,7 +142,7 @@ impl Service {
         }
     }
 
-    async fn await_progress(&self, is_reached: impl FnMut(&Progress) -> bool) {
+    pub(super) async fn await_progress(&self, is_reached: impl FnMut(&Progress) -> bool) {
         _ = self.users.watch().wait_for(is_reached).await;
     }
 
@@ -149,36 +167,57 @@ impl Service {
         }
     }
 
+    pub(super) fn log_topics(&self, key: &users::Key) -> [Topic; TOPICS] {
+        key.topics().map(|name| self.topics.named(&name).expect("the name is short"))
+    }
+
     /// A whole read that begins now. Returns the retention.
-    async fn read_users(self: &Arc<Self>) -> Result<Duration, Refusal> {
-        let UsersLog { topics, old_topic, cursors } = &self.users_log;
-        let (cursors, old_cursor) = &mut *cursors.lock().await;
+    pub(super) async fn read_users(self: &Arc<Self>) -> Result<Duration, Refusal> {
+        let UsersLog { old_topic, reading } = &self.users_log;
+        let Reading { log, old } = &mut *reading.lock().await;
         loop {
             let now = self.neighbours_time().await?;
-            let (read, lacks_old_topic) =
-                self.with_users(move |users| users.begin_read(now)).await?;
+            let (key, (read, lacks_old_topic)) =
+                self.with_users(move |users| (users.key(), users.begin_read(now))).await?;
+            let into = |take: fn(&Users, &[Message])| {
+                move |all: Vec<Message>| self.with_users(move |users| take(users, &all))
+            };
             if lacks_old_topic {
-                self.read_topic(old_topic, old_cursor, Users::take_old_messages).await?;
+                self.read_topic(old_topic, old, into(Users::take_old_messages)).await?;
             }
-            let reads = topics.iter().zip(cursors.iter_mut());
-            let reads = Vec::from_iter(
-                reads.map(|(topic, at)| self.read_topic(topic, at, Users::take_messages)),
-            );
-            let retention =
-                two_of(reads, HEDGE).await?.into_iter().flatten().min().unwrap_or(mesh::RETENTION);
+            let topics = self.log_topics(&key);
+            log.take_if(|it| it.0 != key.id());
+            let (_, cursors) = log.get_or_insert_with(|| (key.id(), topics.each_ref().map(start)));
+            let retention = self.read_two(&topics, cursors, into(Users::take_messages)).await?;
             let now = self.neighbours_time().await?;
             if self.with_users(move |users| users.end_read(read, now, retention)).await? {
                 return Ok(retention);
             }
+            let stored = self.await_progress(|it| !it.owes_handover);
+            tokio::time::timeout(DEADLINE, stored).await.map_err(|_| too_late())?;
         }
     }
 
+    /// Reads two of the log's topics on to their ends. Returns the retention.
+    pub(super) async fn read_two<F: Future<Output = Result<(), Refusal>>>(
+        &self,
+        topics: &[Topic; TOPICS],
+        cursors: &mut [Cursor; TOPICS],
+        take: impl Fn(Vec<Message>) -> F + Copy,
+    ) -> Result<Duration, Refusal> {
+        let mut reads = Vec::new();
+        for (topic, at) in topics.iter().zip(cursors) {
+            reads.push(self.read_topic(topic, at, take));
+        }
+        Ok(two_of(reads, HEDGE).await?.into_iter().flatten().min().unwrap_or(mesh::RETENTION))
+    }
+
     /// Reads on to the topic's end. Returns its retention.
-    async fn read_topic(
-        self: &Arc<Self>,
+    pub(super) async fn read_topic<F: Future<Output = Result<(), Refusal>>>(
+        &self,
         topic: &Topic,
         cursor: &mut Cursor,
-        take: fn(&Users, &[Message]),
+        take: impl Fn(Vec<Message>) -> F,
     ) -> Result<Option<Duration>, Refusal> {
         loop {
             let read = Command::History {
@@ -194,7 +233,7 @@ impl Service {
             };
             let (messages, retention) = (std::mem::take(&mut page.messages), page.retention());
             if !messages.is_empty() {
-                self.with_users(move |users| take(users, &messages)).await?;
+                take(messages).await?;
             }
             *cursor = page.newer;
             if !page.more {
@@ -205,20 +244,28 @@ impl Service {
 
     async fn publish_letter(self: &Arc<Self>) -> Result<(), Refusal> {
         let letter = self.with_users(Users::letter).await?;
-        let publishes =
-            self.users_log.topics.iter().map(|topic| self.publish_own(topic, &letter.payload));
-        two_of(Vec::from_iter(publishes), Duration::ZERO).await?;
+        let Some((key, letter)) = letter else { return Ok(()) };
+        self.publish_in_two(&key, &letter.payload).await?;
         self.with_users(move |users| users.on_stored(&letter)).await
     }
 
+    pub(super) async fn publish_in_two(
+        &self,
+        key: &users::Key,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        let topics = self.log_topics(key);
+        let publishes = topics.iter().map(|topic| self.publish_own(topic, payload));
+        two_of(Vec::from_iter(publishes), Duration::ZERO).await.map(drop)
+    }
+
     async fn publish_in_old_topic(self: &Arc<Self>) -> Result<(), Refusal> {
-        let hashes = self.with_users(Users::old_topic_due).await?;
-        let payload = Vec::from_iter(hashes.iter().flat_map(|it| it.0));
+        let (hashes, payload) = self.with_users(Users::old_topic_due).await?;
         self.publish_own(&self.users_log.old_topic, &payload).await?;
         self.with_users(move |users| users.on_stored_in_old_topic(&hashes)).await
     }
 
-    async fn publish_own(&self, topic: &Topic, payload: &[u8]) -> Result<(), Refusal> {
+    pub(super) async fn publish_own(&self, topic: &Topic, payload: &[u8]) -> Result<(), Refusal> {
         let draft =
             Draft { origin: self.id, sent_at: clock::wall_clock(), salt: 0, sender: "", payload };
         let record = self.topics.seal_alone(topic.clone(), draft)?;
@@ -229,7 +276,7 @@ impl Service {
     }
 
     /// A machine that is rolled back may have its clock rolled back too.
-    async fn neighbours_time(&self) -> Result<Stamp, Refusal> {
+    pub(super) async fn neighbours_time(&self) -> Result<Stamp, Refusal> {
         match self.ask(Command::Status).await? {
             Reply::Status(status) => {
                 Ok(super::neighbours_time(&status).unwrap_or_else(clock::wall_clock))

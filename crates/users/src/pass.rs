@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use base::Identity;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::Token;
 
@@ -72,9 +71,8 @@ pub fn is_new_key(home: &Path, identity: &Identity) -> bool {
     take().is_some_and(|written| (0..=NOTE_LIFE).contains(&uptime().saturating_sub(written)))
 }
 
-/// In seconds, with any that the machine has slept.
 fn uptime() -> i64 {
-    clock_gettime(ClockId::Boottime).tv_sec
+    crate::trust::uptime().as_secs().cast_signed()
 }
 
 /// Containers that share their memory may have different nodes' folders at one path.

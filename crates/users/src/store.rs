@@ -14,7 +14,7 @@ use base::{Identity, Stamp};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
 
 use crate::json;
-use crate::log::{Key, Replica, Standing};
+use crate::log::{Id, Key, Replica, Standing};
 
 pub const USERS_FILE: &str = "users.db";
 pub const USERS_KEY_FILE: &str = "users.key";
@@ -38,6 +38,8 @@ pub struct Store {
     saved: usize,
     owed: BTreeSet<usize>,
     standing: (Standing, bool),
+    /// The id of the key that seals.
+    key: Option<Id>,
     /// The revocations that earlier releases published have yet to be read.
     pub lacks_old_topic: bool,
     /// Some file has the key, so that a later start can open what is sealed with it.
@@ -75,16 +77,18 @@ impl Store {
         let mut keys = Vec::from_iter(
             key.iter().cloned().chain(keys.into_iter().filter(|it| Some(it) != key.as_ref())),
         );
+        let all = keys.clone();
+        keys.retain(|it| !is_replaced(it, &all));
         ensure!(
             keys.iter().all(|it| it.log == keys[0].log),
             "{USERS_KEY_FILE} is of other users than {}; put the right one there, or move it away",
             path.display()
         );
-        let has_key = !keys.is_empty();
+        let (has_key, key) = (!keys.is_empty(), key.map(|it| it.id()));
         keys.extend((!has_key).then(|| new_key(identity)));
         let fresh = Standing { whole_at: keys[0].made, is_suspect: false };
         let standing = standing.unwrap_or((fresh, true));
-        let mut replica = Replica::new(keys, standing.0);
+        let mut replica = Replica::new(identity.clone(), keys, standing.0);
         records.iter().for_each(|(bytes, is_owed)| _ = replica.insert(bytes, *is_owed));
         let store = Self {
             home: home.into(),
@@ -93,6 +97,7 @@ impl Store {
             saved: replica.log.len(),
             owed: replica.owed().clone(),
             standing,
+            key,
             lacks_old_topic: standing.1,
             has_key,
         };
@@ -104,6 +109,7 @@ impl Store {
         let (saved, now) = (self.standing.0, replica.standing);
         self.saved == replica.log.len()
             && self.owed == *replica.owed()
+            && self.key == Some(replica.keys[0].id())
             && (saved.is_suspect, self.standing.1) == (now.is_suspect, self.lacks_old_topic)
             && (saved.whole_at..=saved.whole_at + slack).contains(&now.whole_at)
             && version(&self.home.join(USERS_FILE))
@@ -122,7 +128,16 @@ impl Store {
             write_key(&key, &replica.keys[0])?;
             self.has_key = true;
         }
-        self.write(&path, replica, new).with_context(|| format!("cannot save {}", path.display()))
+        self.write(&path, replica, new)
+            .with_context(|| format!("cannot save {}", path.display()))?;
+        // It follows the database, which has what was read under the old key.
+        if self.key != Some(replica.keys[0].id()) {
+            if read_key(&key).is_ok_and(|it| it.is_some_and(|it| is_replaced(&it, &replica.keys))) {
+                write_key(&key, &replica.keys[0])?;
+            }
+            self.key = Some(replica.keys[0].id());
+        }
+        Ok(())
     }
 
     fn write(&mut self, path: &Path, replica: &mut Replica, new: &[Vec<u8>]) -> Result<()> {
@@ -136,7 +151,8 @@ impl Store {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if version(path)? != self.version.take() {
             let Contents { keys, records, .. } = read(&transaction)?;
-            ensure!(keys.iter().all(|it| it.log == replica.keys[0].log), "it is of other users");
+            let is_own = |it: &Key| it.log == replica.keys[0].log || is_replaced(it, &replica.keys);
+            ensure!(keys.iter().all(is_own), "it is of other users");
             records.iter().for_each(|(bytes, is_owed)| _ = replica.insert(bytes, *is_owed));
             self.saved = 0;
         }
@@ -227,6 +243,10 @@ fn checksum(bytes: &[u8]) -> [u8; 16] {
 fn version(path: &Path) -> Result<Option<Version>> {
     let version = |it: Metadata| (it.ino(), it.len(), it.ctime(), it.ctime_nsec());
     Ok(durable::unless_absent(path, path.metadata())?.map(version))
+}
+
+fn is_replaced(key: &Key, all: &[Key]) -> bool {
+    all.iter().any(|it| it.has_replaced(key))
 }
 
 fn new_key(identity: &Identity) -> Key {

@@ -11,6 +11,7 @@ use super::limits::{Pool, Pools, RateLimit, Share};
 use super::usage::{Kind, Usage};
 use crate::Config;
 use crate::log::{ADMIN, Device, Id, Person};
+use crate::trust::Trust;
 
 /// The log is in memory and keeps all for good, so a quota that is meant for messages is no limit for it.
 /// These bytes a second are about 1 MB a day.
@@ -51,6 +52,8 @@ pub struct User {
     /// The bytes of the longest page lately.
     pub recent_page: AtomicUsize,
     is_revoked: AtomicBool,
+    /// `None` for the admin, whom no other node can revoke.
+    trust: Option<Arc<Trust>>,
     /// Those of open sessions.
     mailboxes: Mutex<Vec<Weak<dyn Revocable>>>,
 }
@@ -61,7 +64,7 @@ impl User {
         token_hash: Id,
         usage: Arc<Usage>,
         config: &Config,
-        pools: &Pools,
+        (pools, trust): (&Pools, &Arc<Trust>),
     ) -> Arc<Self> {
         static MADE: AtomicU32 = AtomicU32::new(0);
         let is_admin = person.id == ADMIN;
@@ -91,17 +94,18 @@ impl User {
             seats: share(&Pool::new(usize::MAX), pools.buffers.quarter()),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
+            trust: (!is_admin).then(|| trust.clone()),
             mailboxes: Mutex::default(),
         })
     }
 
-    /// The same user, with the same shares, on a `device` that has a token of its own.
-    pub(super) fn on(&self, device: Device, token_hash: Id) -> Arc<Self> {
+    /// The same user, with the same shares, under another token.
+    pub(super) fn on(&self, device: Option<Device>, token_hash: Id) -> Arc<Self> {
         Arc::new(Self {
             id: self.id,
             name: self.name.clone(),
             is_admin: false,
-            device: Some(device),
+            device,
             key: self.key.clone(),
             token_hash,
             number: self.number,
@@ -115,6 +119,7 @@ impl User {
             buffers: self.buffers.clone(),
             streams: self.streams.clone(),
             seats: self.seats.clone(),
+            trust: self.trust.clone(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
             mailboxes: Mutex::default(),
@@ -122,6 +127,12 @@ impl User {
     }
 
     /// A token is shown once, and the connection may go on for long. So each request asks this.
+    pub fn admit(&self) -> Result<(), Refusal> {
+        self.check()?;
+        self.trust.iter().try_for_each(|it| it.check())
+    }
+
+    /// Whether the token is known to have ended.
     pub fn check(&self) -> Result<(), Refusal> {
         let has_expired = self.device.as_ref().is_some_and(Device::has_expired);
         if has_expired || self.is_revoked.load(Relaxed) { Err(revoked()) } else { Ok(()) }
@@ -141,7 +152,7 @@ impl User {
     /// Arranges for `mailbox` to be closed when this user is revoked.
     pub fn enrol(&self, mailbox: &Arc<impl Revocable>) -> Result<(), Refusal> {
         let mut mailboxes = self.mailboxes.lock();
-        self.check()?;
+        self.admit()?;
         if mailboxes.len() == mailboxes.capacity() {
             mailboxes.retain(|mailbox| mailbox.strong_count() > 0);
             let open = mailboxes.len();
@@ -153,8 +164,12 @@ impl User {
 
     pub(super) fn revoke(&self) {
         self.is_revoked.store(true, Relaxed);
+        self.end_sessions(&revoked());
+    }
+
+    pub(super) fn end_sessions(&self, reason: &Refusal) {
         let mailboxes = std::mem::take(&mut *self.mailboxes.lock());
-        mailboxes.iter().filter_map(Weak::upgrade).for_each(|mailbox| mailbox.revoke(revoked()));
+        mailboxes.iter().filter_map(Weak::upgrade).for_each(|it| it.revoke(reason.clone()));
     }
 }
 

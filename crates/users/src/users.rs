@@ -4,6 +4,7 @@ mod accounts;
 mod admin_token;
 mod devices;
 mod network;
+mod siblings;
 mod sign_ups;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use tokio::sync::{Notify, watch};
 
 pub use admin_token::set_admin_token;
 pub use network::Progress;
+pub use siblings::Siblings;
 pub use sign_ups::{Claim, FormerLink};
 use usage_files::UsageFiles;
 
@@ -32,6 +34,7 @@ use crate::log::{ADMIN, Doubt, Id, Log, MAX_RECORD, Person, Record, Replica, Sub
 use crate::metrics_token::MetricsToken;
 use crate::pass::{self, Pass};
 use crate::store::{Store, USERS_FILE};
+use crate::trust::Trust;
 use crate::usage::{Commons, Days, Kind, Quota, Usage};
 use crate::{Config, Token, User, legacy};
 
@@ -74,6 +77,12 @@ pub struct Users {
     progress: watch::Sender<Progress>,
     /// Somebody waits for a whole read.
     wants_read: Notify,
+    /// The same for one that begins now, since a sibling may have written.
+    wants_news: Notify,
+    /// [`State::read_at`], once the table has followed that read.
+    read_at: watch::Sender<Duration>,
+    trust: Arc<Trust>,
+    siblings: RwLock<Arc<Siblings>>,
     /// Locked while a file is written, which never holds up the next two.
     state: Mutex<State>,
     by_token_hash: RwLock<HashMap<Id, Arc<User>>>,
@@ -95,8 +104,11 @@ struct State {
     has_old_file: bool,
     /// The revocations to publish where earlier releases read them.
     old_topic_due: BTreeSet<Id>,
-    /// The running users follow the records up to this place.
-    followed: usize,
+    /// The running users follow so many of the records, and of the ends.
+    followed: (usize, usize),
+    /// The [uptimes](crate::trust::uptime) at which the latest read began, and the latest that found the copy whole.
+    reading: Duration,
+    read_at: Duration,
     /// Counts what the log has gained from elsewhere.
     merges: u64,
     retention: Duration,
@@ -144,7 +156,9 @@ impl Users {
             is_throwaway,
             fault: None,
             has_old_file: legacy.has_file,
-            followed: 0,
+            followed: (0, 0),
+            reading: Duration::ZERO,
+            read_at: Duration::ZERO,
             merges: 0,
             retention: mesh::RETENTION,
             admin_hash,
@@ -154,7 +168,8 @@ impl Users {
         state.begin_admin_token(is_new_key, is_fresh);
         let person = admin(&config.admin_name);
         let usage = state.usage_of(&person, None);
-        let admin = User::new(&person, admin_hash, usage, config, &pools);
+        let trust = Arc::new(Trust::endless());
+        let admin = User::new(&person, admin_hash, usage, config, (&pools, &trust));
         let users = Self {
             metrics_token: MetricsToken::new(identity, admin_hash),
             commons,
@@ -163,6 +178,10 @@ impl Users {
             pass: Pass::new(data),
             progress: watch::Sender::default(),
             wants_read: Notify::new(),
+            wants_news: Notify::new(),
+            read_at: watch::Sender::default(),
+            trust,
+            siblings: RwLock::default(),
             state: Mutex::new(state),
             by_token_hash: RwLock::new([(admin_hash, admin)].into()),
             ended: RwLock::default(),
@@ -199,7 +218,7 @@ impl Users {
         let unknown = || {
             Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
         };
-        let user = users.get(&id).cloned();
+        let user = users.get(&id).filter(|it| it.token_hash == id).cloned();
         drop(users);
         match (user, doubt) {
             (Some(user), _) if user.is_admin && is_admin_unset => {
@@ -208,16 +227,23 @@ impl Users {
             (Some(user), Some(doubt)) if !(user.is_admin && has_pass) => {
                 user.check().and(Err(doubt.into()))
             }
-            (Some(user), _) => user.check().map(|()| user),
+            (Some(user), _) => user.admit().map(|()| user),
             (None, Some(doubt)) if !self.ended.read().contains(&id) => Err(doubt.into()),
+            (None, None) if !self.ended.read().contains(&id) => {
+                self.trust.check().and(Err(unknown()))
+            }
             (None, _) => Err(unknown()),
         }
     }
 
     /// The same, but it waits a while for the first whole read, which most starts have within a second.
+    /// And a sibling may have made the token just now.
     pub async fn admit(&self, token: &str) -> Result<Arc<User>, Refusal> {
         match self.find(token) {
             Err(refusal) if refusal.code == Code::Unavailable => _ = self.await_trust().await,
+            Err(_) if self.progress().has_siblings && !self.ended.read().contains(&hash(token)) => {
+                self.await_news_for_a_stranger().await?
+            }
             found => return found,
         }
         self.find(token)
@@ -302,8 +328,8 @@ impl Users {
         };
         let state = &mut *self.state.try_lock().unwrap_or_else(end_sessions_first);
         let log = &state.replica.log;
-        let is_retry =
-            !state.store.has_saved(&state.replica) && log.named(name).any(|it| it.name == name);
+        let is_retry = (!state.store.has_saved(&state.replica) || state.owes_siblings())
+            && log.named(name).any(|it| it.name == name);
         let ids = called(log, name).or_else(|refusal| is_retry.then(Vec::new).ok_or(refusal));
         let ended = ids.map(|ids| self.end(state, ids));
         // Its files may be old, and the name have passed to somebody else since.
@@ -368,20 +394,22 @@ impl Users {
     fn follow(&self, state: &mut State) {
         self.follow_admin_token(state);
         let (log, mut changed) = (&state.replica.log, BTreeSet::new());
-        for place in std::mem::replace(&mut state.followed, log.len())..log.len() {
+        let (places, ends) = std::mem::replace(&mut state.followed, (log.len(), log.ended().len()));
+        for &id in &log.ended()[ends..] {
+            self.ended.write().insert(id);
+            self.end_token(id);
+            changed.insert(id);
+        }
+        for place in places..log.len() {
             changed.extend(match log.record(place) {
-                Some(Record::End(id)) => {
-                    self.ended.write().insert(id);
-                    self.end_token(id);
-                    Some(id)
-                }
                 Some(Record::User(person)) => Some(person.id),
-                Some(Record::Device { user, .. }) => Some(user),
+                Some(Record::Device { user, .. } | Record::Reset { user, .. }) => Some(user),
                 Some(Record::Setting { subject: Subject::Quota, id, .. }) => Some(id),
                 _ => None,
             });
         }
         changed.into_iter().for_each(|id| self.follow_user(state, id));
+        self.follow_siblings(state);
         self.tell_progress(state);
     }
 
@@ -391,24 +419,39 @@ impl Users {
         if state.replica.log.is_ended(id) {
             return state.replica.log.devices(id).for_each(|(token, _)| self.end_token(token));
         }
-        let user = self.by_hash(id).unwrap_or_else(|| {
+        let mut user = self.seated(id).unwrap_or_else(|| {
             let usage = state.usage_of(&person, Some(self.commons.clone()));
-            User::new(&person, id, usage, &state.config, &self.pools)
+            User::new(&person, id, usage, &state.config, (&self.pools, &self.trust))
         });
         let log = &state.replica.log;
+        // She stays in the table under her id, but with a hash that no token has.
+        let with_lost_token = (log.was_reset(id) && user.token_hash == id).then(|| {
+            let tokenless = user.on(None, ADMIN);
+            std::mem::replace(&mut user, tokenless)
+        });
         let quota = log.setting(Subject::Quota, id).and_then(|it| codec::decode_prefix(it.1).ok());
         user.usage.set_quota(quota.map_or_else(Quota::default, |(quota, _)| quota));
         let mut all = self.by_token_hash.write();
         for (token, device) in log.devices(id).filter(|(_, it)| !it.has_expired()) {
-            all.entry(token).or_insert_with(|| user.on(device.clone(), token));
+            all.entry(token).or_insert_with(|| user.on(Some(device.clone()), token));
             self.expiring.lock().extend(device.expires.map(|at| (at, token)));
         }
         all.insert(id, user);
+        drop(all);
+        if let Some(user) = with_lost_token {
+            self.ended.write().insert(id);
+            user.revoke();
+        }
+    }
+
+    /// The user with this id, or the device or the admin with this hash.
+    fn seated(&self, id: Id) -> Option<Arc<User>> {
+        self.by_token_hash.read().get(&id).cloned()
     }
 
     /// The admin's stays in the table, even when it is refused.
     fn end_token(&self, token: Id) {
-        if let Some(user) = self.by_hash(token).filter(|it| !it.is_admin) {
+        if let Some(user) = self.seated(token).filter(|it| !it.is_admin) {
             self.by_token_hash.write().remove(&token);
             user.revoke();
         }
@@ -457,6 +500,11 @@ impl State {
             self.old_topic_due.insert(id);
             self.replica.add(&Record::End(id));
         }
+    }
+
+    /// Whether a revocation has yet to reach them.
+    fn owes_siblings(&self) -> bool {
+        self.replica.log.is_shared() && self.replica.owes_revocation()
     }
 
     fn usage_of(&mut self, person: &Person, commons: Option<Arc<Commons>>) -> Arc<Usage> {

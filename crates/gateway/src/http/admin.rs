@@ -90,7 +90,10 @@ pub async fn users(admin: Admin, uri: Uri) -> Result<Response> {
 
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
     let profile: Profile = admin.json(body).await?;
-    let (profile, token) = on_disk(admin, |users| users.create(profile)).await?;
+    // A sibling may have given that name away.
+    _ = admin.service()?.users.await_news().await;
+    let (profile, token) = on_disk(admin.clone(), |users| users.create(profile)).await?;
+    admin.service()?.users.share().await;
     let mut user = json!(profile);
     user["token"] = json!(token);
     Ok((StatusCode::CREATED, Json(user)))
@@ -100,9 +103,21 @@ pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
     // No user is admitted meanwhile.
     _ = admin.service()?.users.await_trust().await;
-    on_disk(admin.clone(), move |users| users.revoke(&name)).await?;
+    let news = admin.service()?.users.await_news().await;
+    let revoked = on_disk(admin.clone(), move |users| users.revoke(&name)).await;
+    news?;
+    revoked?;
     admin.service()?.users.await_stored().await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn reset_user(admin: Admin, uri: Uri) -> Result<Json<Value>> {
+    let name = extract::path_name(&uri)?;
+    admin.service()?.users.await_trust().await?;
+    admin.service()?.users.await_news().await?;
+    let (code, expires) = on_disk(admin.clone(), move |users| users.reset(&name)).await?;
+    admin.service()?.users.await_stored().await?;
+    Ok(Json(json!({ "code": code, "expires_at": sessions::json::Time(expires.0) })))
 }
 
 pub async fn set_quota(admin: Admin, uri: Uri, body: Body) -> Result<StatusCode> {

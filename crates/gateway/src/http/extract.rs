@@ -33,6 +33,8 @@ impl FromRequestParts<Api> for Session {
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
         let service = &api.0.service;
         let user = user(&parts.headers, service).await?;
+        let header = parts.extensions.get::<super::siblings::Header>();
+        header.expect("every request is given one").set(service.siblings_of(&user));
         seat(&parts.extensions).claim(&user)?;
         check_query(&parts.method, &parts.uri)?;
         Ok(Session::open(service.clone(), user)?)

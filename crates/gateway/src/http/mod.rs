@@ -14,6 +14,7 @@ mod messages;
 mod metrics;
 mod pages;
 mod pieces;
+mod siblings;
 mod socket;
 mod text;
 mod updates;
@@ -76,6 +77,10 @@ pub fn router(chat: Arc<Chat>) -> Router {
         .route("/v1/users", get(admin::users).post(admin::create_user))
         .route("/v1/users/{name}", delete(admin::revoke_user))
         .route("/v1/users/{name}/quota", put(admin::set_quota))
+        .route("/v1/users/{name}/reset", post(admin::reset_user))
+        .route("/v1/siblings", get(siblings::list).post(siblings::join))
+        .route("/v1/siblings/{id}", delete(siblings::remove))
+        .route("/v1/siblings-secret", post(siblings::secret))
         .route("/v1/users-confirmation", post(admin::confirm_users))
         .route("/metrics", get(metrics::metrics))
         .fallback(async || Failure(Refusal::new(Code::NotFound, "no such path; see docs/api.md")))
@@ -98,6 +103,8 @@ pub async fn serve(router: Router, stream: Stream, seat: Arc<Seat>) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(seat.clone());
+        let siblings = siblings::Header::default();
+        request.extensions_mut().insert(siblings.clone());
         let is_cacheable = request.method().is_safe();
         let at_once = match head::check(&request) {
             Ok(()) => cors::preflight(&request),
@@ -116,6 +123,7 @@ pub async fn serve(router: Router, stream: Stream, seat: Arc<Seat>) {
                 Err(response) => response,
             };
             cors::allow(&mut response);
+            siblings.add_to(&mut response);
             // Left to itself, a cache may guess how long a page of history stays true.
             if is_cacheable {
                 let never = HeaderValue::from_static("no-store");

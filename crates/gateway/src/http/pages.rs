@@ -3,12 +3,15 @@
 //! `npm run build` in `web/` writes the files.
 
 use axum::Router;
+use axum::extract::State;
 use axum::http::HeaderName;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::response::Redirect;
 use axum::routing::get;
+
+use super::Api;
 
 const HTML: &str = "text/html; charset=utf-8";
 const MANIFEST: &str = "application/manifest+json";
@@ -30,20 +33,32 @@ const FILES: [(&str, &str, &[u8]); 9] = [
 
 /// The browser refuses to turn any string into markup or script. The one trusted type names `worker.js`.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src 'self' data:; connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker";
+    img-src 'self' data:; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker; connect-src 'self'";
 
-const HEADERS: [(HeaderName, &str); 4] = [
-    (CONTENT_SECURITY_POLICY, POLICY),
+const HEADERS: [(HeaderName, &str); 3] = [
     (X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (REFERRER_POLICY, "no-referrer"),
     (CACHE_CONTROL, "no-cache"),
 ];
 
-pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+/// A page may also call this node's siblings.
+fn policy(Api(chat): &Api) -> [(HeaderName, String); 1] {
+    let mut policy = POLICY.to_owned();
+    for sibling in &chat.service.users.siblings().present {
+        let origin = Vec::from_iter(sibling.url.split('/').take(3)).join("/");
+        policy += &format!(" {origin} {}", origin.replacen("http", "ws", 1));
+    }
+    [(CONTENT_SECURITY_POLICY, policy)]
+}
+
+pub fn router() -> Router<Api> {
     // Relative, so that it holds behind a proxy's path.
     let start = Router::new().route("/console/", get(async || Redirect::permanent("../console")));
     FILES.into_iter().fold(start, |router, (path, kind, body)| {
-        router.route(path, get(async move || (HEADERS, [(CONTENT_TYPE, kind)], body)))
+        router.route(
+            path,
+            get(async move |State(api)| (policy(&api), HEADERS, [(CONTENT_TYPE, kind)], body)),
+        )
     })
 }

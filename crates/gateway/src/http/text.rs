@@ -134,8 +134,11 @@ pub fn hello(tag: Tag, session: &Session, now: base::Stamp) -> String {
         #[serde(flatten)]
         hello: Hello,
         run: u64,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        siblings: Vec<client::Sibling>,
     }
-    frame("hello", tag, Fields { hello: session.hello(now), run: session.run() })
+    let siblings = session.siblings();
+    frame("hello", tag, Fields { hello: session.hello(now), run: session.run(), siblings })
 }
 
 pub fn page<'a>(tag: Tag, topic: &Topic, page: &'a Page) -> json::PagePieces<&'a Page> {

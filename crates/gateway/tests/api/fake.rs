@@ -222,6 +222,7 @@ impl Core {
             }
             Command::Status => Reply::Status(Box::new(Status {
                 is_unheard: false,
+                silence: Default::default(),
                 twin: None,
                 address: <_>::default(),
                 versions: <_>::default(),

@@ -18,6 +18,7 @@ mod peers;
 mod publish;
 mod revoke;
 mod room;
+mod sibling;
 mod statement;
 mod status;
 mod tail;
@@ -61,8 +62,10 @@ pub enum Command {
     Backup(backup::Args),
     /// Prints a token that reads /metrics and nothing else.
     MetricsToken(target::Target),
-    /// Adds, lists and revokes a node's users.
+    /// Adds, lists, resets and revokes a node's users.
     User(user::Args),
+    /// Has several nodes serve the same users, so that those outlast any one.
+    Sibling(sibling::Args),
     /// Shows a node's readiness, links, storage and totals.
     Status(status::Args),
     /// Lists a node's neighbours, or explains the standing of one.
@@ -107,6 +110,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Backup(args) => backup::run(args),
         Command::MetricsToken(args) => metrics_token::run(args),
         Command::User(args) => user::run(args).await,
+        Command::Sibling(args) => sibling::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Peers(args) => peers::run(args).await,
         Command::Publish(args) => publish::run(args).await,

@@ -44,6 +44,8 @@ enum Action {
     },
     /// Says that the users are right after a backup was restored, which lets them in.
     Confirm,
+    /// Ends all of a user's tokens, and prints the code of a link by which she gets another, with the same account.
+    Reset { name: String },
     /// Ends a user's token and its open connections.
     Revoke { name: String },
 }
@@ -77,10 +79,24 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
                 Ok(say!("Confirmed.")?)
             }
         }
+        Action::Reset { name } => {
+            let reset = endpoint.reset_user(&name).await?;
+            if is_owed(&endpoint).await {
+                eprintln!("warning: {}", client::REVOCATIONS_OWED);
+            }
+            if format.json {
+                return print::json(&reset);
+            }
+            eprintln!(
+                "The tokens of {0} have ended. This code works once, for a day: open http://NODE/#reset=CODE, \
+                or run `ledgerpost room sign-up CODE {0}`.",
+                safe(&name)
+            );
+            Ok(say!("{}", safe(&reset.code))?)
+        }
         Action::Revoke { name } => {
             endpoint.revoke_user(&name).await?;
-            let status = endpoint.status().await?;
-            let owed = status.other.get("revocations_owed") == Some(&true.into());
+            let owed = is_owed(&endpoint).await;
             if format.json {
                 return print::json(&json!({ "revoked": name, "owed": owed }));
             }
@@ -93,6 +109,15 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             )?)
         }
     }
+}
+
+/// Whether the network may lack a revocation.
+async fn is_owed(endpoint: &client::Endpoint) -> bool {
+    endpoint
+        .status()
+        .await
+        .ok()
+        .is_none_or(|it| it.other.get("revocations_owed") == Some(&true.into()))
 }
 
 fn list(Accounts { mut users, admin_used, .. }: Accounts) -> Result<()> {

@@ -12,5 +12,6 @@ mod irc;
 mod mentions;
 mod notifications;
 mod receiver;
+mod siblings;
 mod support;
 mod timeline;

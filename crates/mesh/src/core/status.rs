@@ -81,6 +81,7 @@ impl Core {
                 .then(|| Refusal::OwnClock.to_string())
                 .or(health.warning(store.as_ref())),
             is_unheard: self.links.is_unheard(self.now.instant),
+            silence: self.now.instant - self.links.last_heard(),
             twin: self.twin.other(),
             address: self.overlay.whereabouts().status(),
             member: health.is_member(),

@@ -50,7 +50,7 @@ pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
 
 /// The links to ping for an operator who asks whether the node is well.
 pub fn on_request(cx: &Context, rng: &mut fastrand::Rng, last: &mut Instant) -> Vec<LinkId> {
-    if !cx.links.is_unheard(cx.now.instant) || cx.now.instant - *last < DYING {
+    if cx.now.instant - cx.links.last_heard() < DYING / 2 || cx.now.instant - *last < DYING {
         return Vec::new();
     }
     *last = cx.now.instant;

@@ -108,6 +108,7 @@ impl UserFile {
             records.extend(first_quota(id, quota, Stamp(0)));
             let devices = devices.into_iter();
             records.extend(devices.map(|(token, device)| Record::Device {
+                series: None,
                 token,
                 user: id,
                 device,

@@ -5,8 +5,10 @@
 //! |---|---|
 //! | `record` | what the log holds |
 //! | `seal` | its secret, its topics, and the messages in them |
+//! | `handover` | how that secret changes when a sibling is removed |
 //! | `replica` | one node's copy: what the network lacks, and whether the copy lacks anything |
 
+mod handover;
 mod record;
 mod replica;
 mod seal;
@@ -18,7 +20,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base::{NodeId, Set, Stamp};
 
-pub use record::{ADMIN, Account, AdminToken, Device, Id, Link, Person, Record, Subject, hash};
+pub use record::{
+    ADMIN, Account, AdminToken, Device, Id, Link, Person, Record, Sibling, Subject, hash,
+};
 pub use replica::{Doubt, Letter, Read, Replica, Standing};
 pub use seal::{Key, MAX_RECORD, TOPICS};
 
@@ -27,6 +31,8 @@ pub struct Log {
     /// As they came, with those of unknown kinds. A record's index is its *place*.
     records: Set<Box<[u8]>>,
     view: View,
+    /// The ids that have ended, in the order in which this copy learnt of that.
+    ends: Vec<Id>,
 }
 
 /// What follows from the records.
@@ -39,7 +45,13 @@ struct View {
     names: BTreeSet<(String, Id)>,
     /// By user, and then by token.
     devices: BTreeMap<Id, BTreeMap<Id, Device>>,
-    users_of_devices: BTreeMap<Id, Id>,
+    /// With their series.
+    users_of_devices: BTreeMap<Id, (Id, Option<Id>)>,
+    /// The codes of each user's resets, and the user of each code.
+    resets: BTreeMap<Id, BTreeSet<Id>>,
+    users_of_resets: BTreeMap<Id, Id>,
+    /// With those that have ended.
+    siblings: BTreeMap<Id, Sibling>,
     admin_tokens: BTreeMap<NodeId, BTreeSet<AdminToken>>,
     links: BTreeMap<Id, Link>,
     /// The code and the token of each, ended or not.
@@ -56,7 +68,7 @@ impl Log {
         if let Some(place) = self.records.get_index_of(bytes) {
             return (place, false);
         }
-        Record::decode(bytes).into_iter().for_each(|record| self.view.take(record));
+        Record::decode(bytes).into_iter().for_each(|record| self.view.take(record, &mut self.ends));
         self.records.insert_full(bytes.into())
     }
 
@@ -86,15 +98,63 @@ impl Log {
 
     /// Whether it ends something that somebody has had, as the end of a claim does not.
     fn is_revocation(&self, place: usize) -> bool {
-        matches!(self.record(place), Some(Record::End(id)) if !self.view.claims.contains_key(&id))
+        match self.record(place) {
+            Some(Record::End(id)) => !self.view.claims.contains_key(&id),
+            record => matches!(record, Some(Record::Reset { .. })),
+        }
     }
 
     pub fn is_ended(&self, id: Id) -> bool {
         self.view.ended.contains(&id)
     }
 
-    pub fn ended(&self) -> impl Iterator<Item = Id> {
-        self.view.ended.iter().copied()
+    /// In the order in which this copy learnt of them.
+    pub fn ended(&self) -> &[Id] {
+        &self.ends
+    }
+
+    /// The users whose own tokens a reset has ended.
+    pub fn reset_users(&self) -> impl Iterator<Item = Id> {
+        self.view.resets.keys().copied()
+    }
+
+    pub fn was_reset(&self, user: Id) -> bool {
+        self.view.resets.contains_key(&user)
+    }
+
+    /// The user to whom the link with this `code` leads, unless it makes a new one.
+    pub fn user_of_reset(&self, code: Id) -> Option<Id> {
+        self.view.users_of_resets.get(&code).copied()
+    }
+
+    /// The record that ends all of a user's tokens.
+    pub fn reset(&self, user: Id, code: Id) -> Record {
+        let earlier = self.view.resets.get(&user).into_iter().flatten().copied();
+        Record::Reset { user, code, ends: earlier.filter(|it| !self.is_ended(*it)).collect() }
+    }
+
+    /// That of the devices which this token makes.
+    pub fn series(&self, token: Id) -> Option<Id> {
+        self.view.users_of_devices.get(&token)?.1
+    }
+
+    /// With their ids. A node that is listed twice has changed its address.
+    pub fn siblings(&self) -> impl Iterator<Item = (Id, &Sibling)> {
+        self.view.siblings.iter().filter(|it| !self.is_ended(*it.0)).map(|(id, it)| (*id, it))
+    }
+
+    /// With those that were removed.
+    pub fn all_siblings(&self) -> impl Iterator<Item = &Sibling> {
+        self.view.siblings.values()
+    }
+
+    /// Whether other nodes may write to it.
+    pub fn is_shared(&self) -> bool {
+        self.siblings().next().is_some()
+    }
+
+    pub fn has_sibling(&self, node: NodeId) -> bool {
+        self.siblings().any(|(_, it)| it.node == node)
     }
 
     /// Ended or not.
@@ -122,7 +182,7 @@ impl Log {
 
     /// The same for one token, with its user.
     pub fn device(&self, token: Id) -> Option<(Id, &Device)> {
-        let user = *self.view.users_of_devices.get(&token)?;
+        let (user, _) = *self.view.users_of_devices.get(&token)?;
         Some((user, &self.view.devices[&user][&token]))
     }
 
@@ -178,12 +238,9 @@ impl Log {
 }
 
 impl View {
-    fn take(&mut self, record: Record) {
+    fn take(&mut self, record: Record, ends: &mut Vec<Id>) {
         match record {
-            Record::End(id) => {
-                self.ended.insert(id);
-                self.drop_if_ended(id);
-            }
+            Record::End(id) => self.end(id, ends),
             Record::User(person) => {
                 let label = |it: &Person| (it.name.to_ascii_lowercase(), it.id);
                 let old = self.people.remove(&person.id);
@@ -192,13 +249,22 @@ impl View {
                 self.names.insert(label(&person));
                 self.people.insert(person.id, person);
             }
-            Record::Device { token, user, device } => {
+            Record::Device { token, user, device, series } => {
                 let old = self.remove_device(token);
-                let (user, device) = old.into_iter().fold((user, device), Ord::min);
-                self.users_of_devices.insert(token, user);
-                self.devices.entry(user).or_default().insert(token, device);
+                let (owner, device) = old.into_iter().fold(((user, series), device), Ord::min);
+                self.users_of_devices.insert(token, owner);
+                self.devices.entry(owner.0).or_default().insert(token, device);
                 self.drop_if_ended(token);
+                self.end_if_reset(token, ends);
             }
+            Record::Reset { user, code, ends: earlier } => {
+                self.resets.entry(user).or_default().insert(code);
+                self.users_of_resets.insert(code, user);
+                earlier.into_iter().for_each(|it| self.end(it, ends));
+                let tokens = self.devices.get(&user).into_iter().flat_map(|it| it.keys().copied());
+                Vec::from_iter(tokens).into_iter().for_each(|it| self.end_if_reset(it, ends));
+            }
+            Record::Sibling { id, sibling } => _ = self.siblings.insert(id, sibling),
             Record::Admin { node, token } => {
                 self.admin_tokens.entry(node).or_default().insert(token);
             }
@@ -220,6 +286,18 @@ impl View {
         }
     }
 
+    fn end(&mut self, id: Id, ends: &mut Vec<Id>) {
+        ends.extend(self.ended.insert(id).then_some(id));
+        self.drop_if_ended(id);
+    }
+
+    fn end_if_reset(&mut self, token: Id, ends: &mut Vec<Id>) {
+        let Some((user, series)) = self.users_of_devices.get(&token) else { return };
+        if series.map_or(self.resets.contains_key(user), |it| self.ended.contains(&it)) {
+            self.end(token, ends);
+        }
+    }
+
     /// Devices and claims come and go in numbers, and are counted.
     fn drop_if_ended(&mut self, id: Id) {
         if !self.ended.contains(&id) {
@@ -236,13 +314,13 @@ impl View {
         }
     }
 
-    fn remove_device(&mut self, token: Id) -> Option<(Id, Device)> {
-        let user = self.users_of_devices.remove(&token)?;
+    fn remove_device(&mut self, token: Id) -> Option<((Id, Option<Id>), Device)> {
+        let owner @ (user, _) = self.users_of_devices.remove(&token)?;
         let devices = self.devices.get_mut(&user)?;
         let device = devices.remove(&token)?;
         if devices.is_empty() {
             self.devices.remove(&user);
         }
-        Some((user, device))
+        Some((owner, device))
     }
 }

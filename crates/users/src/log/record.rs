@@ -26,6 +26,9 @@ pub enum Record {
         token: Id,
         user: Id,
         device: Device,
+        /// The code of the [reset](Self::Reset) that it stems from.
+        #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+        series: Option<Id>,
     },
     Admin {
         node: NodeId,
@@ -52,6 +55,33 @@ pub enum Record {
         version: Stamp,
         value: Vec<u8>,
     },
+    /// Makes the link with this `code` lead to `user`. It ends her own token, and all devices, seen or not, that
+    /// stem from that or from the resets that it `ends`.
+    Reset {
+        user: Id,
+        code: Id,
+        ends: Vec<Id>,
+    },
+    /// The `id` is random, so that a node which was removed can be added again.
+    Sibling {
+        id: Id,
+        sibling: Sibling,
+    },
+}
+
+/// A node that serves these users.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sibling {
+    pub since: Stamp,
+    pub node: NodeId,
+    /// Where clients reach its API.
+    pub url: String,
+}
+
+pub(super) fn if_present<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(
+    rest: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

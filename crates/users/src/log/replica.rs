@@ -3,14 +3,17 @@
 //! The network keeps a message for one retention. So a whole read completes a copy that was whole less than a
 //! retention ago, and any copy if the log was *renewed* since: somebody read it whole, and published all again.
 //! Otherwise the operator must confirm.
+//!
+//! A log without siblings has one writer, so a copy that is whole stays so. Among siblings each read is judged anew.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use base::Stamp;
+use base::{Identity, NodeId, Stamp};
 
+use super::handover::Handover;
 use super::seal::Content;
-use super::{ADMIN, Key, Log, MAX_RECORD, Record, Subject};
+use super::{ADMIN, Id, Key, Log, MAX_RECORD, Record, Subject};
 
 /// What a record's length takes in a message, at most.
 const LENGTH: usize = 3;
@@ -20,6 +23,7 @@ pub struct Replica {
     pub standing: Standing,
     /// The first one seals. All of them open.
     pub keys: Vec<Key>,
+    identity: Identity,
     /// The places of this node's own records that the network has not acknowledged. To have read one is not
     /// enough, since a publish that failed may have left a single copy.
     owed: BTreeSet<usize>,
@@ -29,13 +33,27 @@ pub struct Replica {
     renewing: Option<Stamp>,
     /// That of the latest renewal in the network.
     renewed: Stamp,
-    /// That of the latest message of this node's that no key opens.
+    /// That of the latest message of this node's that no key opens, or of a sibling's that leads to another key.
     unopened: Stamp,
-    /// The places that this run has found in the network, until the copy is whole.
-    found: BTreeSet<usize>,
+    /// The places that this run has found in the network, until the copy has been whole.
+    found: Option<BTreeSet<usize>>,
+    /// Other nodes' messages. They wait for the read's end, which may show that a node was removed.
+    unjudged: Vec<Foreign>,
+    /// Those that were read under the present key, by the ids of the next.
+    handovers: BTreeMap<Id, Handover>,
+    /// The one that this node follows, and whether it has had that stored.
+    change: Option<(Handover, bool)>,
     doubt: Option<Doubt>,
     /// Tokens are admitted before the first whole read.
     is_waived: bool,
+}
+
+struct Foreign {
+    origin: Option<NodeId>,
+    sent_at: Stamp,
+    content: Content,
+    /// Its secret has been replaced.
+    is_former: bool,
 }
 
 /// What a disk knows of its own copy.
@@ -56,6 +74,8 @@ pub enum Doubt {
     Expired,
     /// One may be under another secret.
     Unopened,
+    /// The secret has changed, and this node was not given the next.
+    Replaced,
 }
 
 /// A whole read that is under way.
@@ -63,6 +83,7 @@ pub struct Read {
     began: Stamp,
     /// Only a renewal that had been seen by then counts. Of a later one, a part may have come behind the read.
     renewed: Stamp,
+    follows_handover: bool,
 }
 
 /// A message to publish in all topics.
@@ -71,21 +92,28 @@ pub struct Letter {
     owed: Vec<usize>,
     due: Vec<usize>,
     renewal: Option<Stamp>,
+    /// The id of the key that has sealed it.
+    key: Id,
+    is_handover: bool,
 }
 
 impl Replica {
-    pub fn new(keys: Vec<Key>, standing: Standing) -> Self {
+    pub fn new(identity: Identity, keys: Vec<Key>, standing: Standing) -> Self {
         assert!(!keys.is_empty());
         Self {
             log: Log::default(),
             standing,
             keys,
+            identity,
             owed: BTreeSet::new(),
             due: BTreeSet::new(),
             renewing: None,
             renewed: Stamp(0),
             unopened: Stamp(0),
-            found: BTreeSet::new(),
+            found: Some(BTreeSet::new()),
+            unjudged: Vec::new(),
+            handovers: BTreeMap::new(),
+            change: None,
             doubt: Some(Doubt::Unread),
             is_waived: false,
         }
@@ -133,12 +161,26 @@ impl Replica {
         self.is_waived = true;
     }
 
-    /// Takes the operator's word that the copy lacks no `End`. Another read should follow.
-    pub fn confirm(&mut self, now: Stamp) {
+    /// Whether it is trusted only while it is read again and again.
+    pub fn can_lapse(&self) -> bool {
+        self.log.is_shared() && !self.is_waived
+    }
+
+    /// Its last whole read is too long ago.
+    pub fn lapse(&mut self) {
+        self.doubt = self.doubt.or(Some(Doubt::Unread));
+    }
+
+    fn accept_unopened(&mut self) {
         if self.has_unopened() {
             let (subject, version) = (Subject::Confirmation, self.unopened);
             self.add(&Record::Setting { subject, id: ADMIN, version, value: Vec::new() });
         }
+    }
+
+    /// Takes the operator's word that the copy lacks no `End`. Another read should follow.
+    pub fn confirm(&mut self, now: Stamp) {
+        self.accept_unopened();
         self.standing = Standing { whole_at: now, is_suspect: false };
         (self.doubt, self.is_waived) = (self.doubt.and(Some(Doubt::Unread)), true);
     }
@@ -156,28 +198,68 @@ impl Replica {
     }
 
     pub fn begin_read(&self, now: Stamp) -> Read {
-        Read { began: now, renewed: self.renewed }
+        let follows_handover = matches!(self.change, Some((_, true)));
+        Read { began: now, renewed: self.renewed, follows_handover }
     }
 
-    /// Takes a message of one of the topics. Anybody who has had the first node's key can name those, so
-    /// one that no key opens matters only if it `is_own`: signed with the present key of this node.
-    pub fn on_message(&mut self, payload: &[u8], sent_at: Stamp, is_own: bool) {
-        let Some(content) = self.keys.iter().find_map(|key| key.open(payload)) else {
+    /// Takes a message of one of the topics, with its `origin` if that has signed it. Anybody who has had the
+    /// first node's key can name those, so one that no key opens matters only if it is this node's own.
+    pub fn on_message(&mut self, payload: &[u8], sent_at: Stamp, origin: Option<NodeId>) {
+        let is_own = origin == Some(self.identity.id());
+        let present = self.keys.iter().find_map(|key| key.open(payload));
+        let is_former = present.is_none();
+        let Some(content) = present.or_else(|| self.keys[0].open_former(payload)) else {
             self.unopened = self.unopened.max(if is_own { sent_at } else { Stamp(0) });
             return;
         };
-        for record in content.records {
-            let (place, _) = self.log.insert(&record);
-            self.found.extend((!self.is_whole()).then_some(place));
+        if let Some(handover) = content.handover.as_ref().filter(|_| !is_former) {
+            self.handovers.insert(handover.next, handover.clone());
         }
-        self.renewed = self.renewed.max(content.renewal.unwrap_or_default());
+        let was_sibling = |node| self.log.all_siblings().any(|it| it.node == node);
+        let is_removed = |node| was_sibling(node) && !self.log.has_sibling(node);
+        if is_own {
+            self.take(content, is_former);
+        } else if !(is_former && origin.is_none_or(is_removed)) {
+            self.unjudged.push(Foreign { origin, sent_at, content, is_former });
+        }
     }
 
-    /// Two topics have been read to their ends. Returns false if it takes another read to tell.
+    fn take(&mut self, content: Content, is_former: bool) {
+        for record in content.records {
+            let (place, _) = self.log.insert(&record);
+            self.found.iter_mut().filter(|_| !is_former).for_each(|it| _ = it.insert(place));
+        }
+        self.renewed = self.renewed.max(content.renewal.filter(|_| !is_former).unwrap_or_default());
+    }
+
+    /// Takes the messages that have waited, if their origins `may_write`. Under a former secret only siblings may,
+    /// who had yet to learn of the change. Returns whether the present one had others.
+    fn judge(&mut self, may_write: impl Fn(Option<NodeId>) -> bool) -> bool {
+        let all = std::mem::take(&mut self.unjudged).into_iter();
+        let (former, mut present): (Vec<_>, Vec<_>) = all.partition(|it| it.is_former);
+        let refused = present.extract_if(.., |it| !may_write(it.origin)).count();
+        present.into_iter().for_each(|it| self.take(it.content, false));
+        for Foreign { origin, sent_at, content, .. } in former {
+            if may_write(origin) && origin.is_some_and(|it| self.log.has_sibling(it)) {
+                // Two removals have crossed, so that sibling writes under a secret of its own.
+                if content.handover.as_ref().is_some_and(|it| !self.keys[0].has_had(it.next)) {
+                    self.unopened = self.unopened.max(sent_at);
+                }
+                self.take(content, true);
+            }
+        }
+        refused > 0
+    }
+
+    /// Two topics have been read to their ends. Returns false if it takes another read to tell. That begins at
+    /// the topics' starts if the key has changed.
     pub fn end_read(&mut self, read: Read, now: Stamp, retention: Duration) -> bool {
+        if self.change.is_some() || !self.handovers.is_empty() {
+            return self.follow_handover(&read);
+        }
+        self.judge(|_| true);
         let is_recent = |at| is_recent(at, now, retention);
-        // From then on all changes are this node's own.
-        if !self.is_whole() {
+        if !self.is_whole() || self.log.is_shared() {
             if self.has_unopened() {
                 self.doubt = Some(Doubt::Unopened);
             } else if self.is_waived || is_recent(self.standing.whole_at.max(read.renewed)) {
@@ -190,16 +272,85 @@ impl Replica {
             if !self.is_whole() {
                 return true;
             }
-            let found = std::mem::take(&mut self.found);
-            self.publish_again(|place| !found.contains(&place));
         }
-        self.standing.whole_at = read.began;
+        (self.standing.whole_at, self.is_waived) = (read.began, false);
         let is_renewal_due = now - self.renewed.max(self.keys[0].made) > retention / 8;
+        let found = self.found.take();
         if is_renewal_due && self.renewing.is_none() && self.due.is_empty() {
             self.publish_again(|_| true);
             self.renewing = (!self.due.is_empty() || !self.owed.is_empty()).then_some(read.began);
+        } else if let Some(found) = found {
+            self.publish_again(|place| !found.contains(&place));
         }
         true
+    }
+
+    /// Begins to change the secret, so that only these nodes know the next. The copy must be whole.
+    pub fn hand_over(&mut self, heirs: &BTreeSet<NodeId>) {
+        assert!(heirs.contains(&self.identity.id()));
+        let handover = || (Handover::new(&self.identity, &self.keys[0], heirs), false);
+        self.change = self.change.take().or_else(|| Some(handover()));
+    }
+
+    /// Whether the network has yet to store the handover that this node follows.
+    pub fn owes_handover(&self) -> bool {
+        matches!(self.change, Some((_, false)))
+    }
+
+    /// Whether a read has shown that its secret is not the latest.
+    pub fn is_outdated(&self) -> bool {
+        !self.handovers.is_empty()
+    }
+
+    /// As [`end_read`](Self::end_read).
+    fn follow_handover(&mut self, read: &Read) -> bool {
+        let open = |it: &Handover| it.open(&self.identity, &self.keys);
+        let Some((handover, _)) = self.change.take_if(|_| read.follows_handover) else {
+            // A removed node can make one too, so of several only its own is sure.
+            let is_sure =
+                |it: &&Handover| it.from == self.identity.id() || self.handovers.len() == 1;
+            let sure = self.handovers.values().filter(is_sure).find(|it| open(it).is_some());
+            self.change = self.change.take().or_else(|| Some((sure?.clone(), false)));
+            self.doubt = if self.change.is_some() { self.doubt } else { Some(Doubt::Replaced) };
+            return self.change.is_none();
+        };
+        let key = open(&handover).expect("it has opened before");
+        // What a copy that was whole just now reads of a removed node, that has written just now. Any other
+        // cannot tell when, and needs a renewal by one that could.
+        let is_whole = self.is_whole();
+        if self.judge(|origin| is_whole || origin.is_some_and(|it| handover.has_heir(it))) {
+            self.standing.whole_at = Stamp(0);
+        }
+        let is_out = |node| handover.is_sole() || !handover.has_heir(node);
+        let out = self.log.siblings().filter(|(_, it)| is_out(it.node)).map(|(id, _)| id);
+        Vec::from_iter(out).into_iter().for_each(|id| self.add(&Record::End(id)));
+        self.change_key(key);
+        false
+    }
+
+    /// Another copy of the log, which has only the network's, with no other key than this.
+    pub fn trial(&self, key: Key) -> Self {
+        let standing = Standing { whole_at: key.made, is_suspect: false };
+        Self::new(self.identity.clone(), vec![key], standing)
+    }
+
+    /// Makes its records part of the log of which `trial` has been read.
+    pub fn join(&mut self, trial: &Self) {
+        if trial.keys[0].id() != self.keys[0].id() {
+            self.standing = Standing { whole_at: trial.keys[0].made, is_suspect: false };
+            self.change_key(trial.keys[0].clone().replacing(&self.keys));
+            (self.doubt, self.is_waived, self.unopened) = (Some(Doubt::Unread), false, Stamp(0));
+        }
+        self.unopened = self.unopened.max(trial.unopened);
+        self.accept_unopened();
+    }
+
+    fn change_key(&mut self, key: Key) {
+        (self.keys, self.found) = (vec![key], Some(BTreeSet::new()));
+        (self.due, self.renewing, self.renewed) = Default::default();
+        (self.unjudged, self.handovers, self.change) = Default::default();
+        // They may have been under the new one.
+        self.unopened = Stamp(0);
     }
 
     /// Leaves out what is owed, since that goes first anyway.
@@ -213,32 +364,43 @@ impl Replica {
         self.renewing
     }
 
+    /// That of the latest one that is done.
+    pub fn renewed(&self) -> Stamp {
+        self.renewed
+    }
+
     pub fn has_letter(&self) -> bool {
-        !self.owed.is_empty() || !self.due.is_empty() || self.renewing.is_some()
+        let has_records = !self.owed.is_empty() || !self.due.is_empty() || self.renewing.is_some();
+        // A removed node would read what is sealed with the old secret.
+        self.owes_handover() || has_records && self.change.is_none() && !self.is_outdated()
     }
 
     /// What to publish next. Only one is to be under way.
     pub fn letter(&self) -> Letter {
-        let mut bytes = 0;
+        let (key, handover) = (&self.keys[0], self.change.as_ref().map(|it| it.0.clone()));
+        let (mut bytes, is_handover) = (0, handover.is_some());
         let mut fits = |place: &usize| {
             bytes += self.log.bytes(*place).len() + LENGTH;
-            bytes <= MAX_RECORD + LENGTH
+            bytes <= MAX_RECORD + LENGTH && !is_handover
         };
         let owed = Vec::from_iter(self.owed.iter().copied().take_while(&mut fits));
         let due = Vec::from_iter(self.due.iter().copied().take_while(&mut fits));
         let is_last = owed.len() + due.len() == self.owed.len() + self.due.len();
         let records = owed.iter().chain(&due).map(|it| self.log.bytes(*it).to_vec()).collect();
         let renewal = self.renewing.filter(|_| is_last);
-        Letter { payload: self.keys[0].seal(&Content { records, renewal }), owed, due, renewal }
+        let payload = key.seal(&Content { records, renewal, handover });
+        Letter { payload, owed, due, renewal, key: key.id(), is_handover }
     }
 
     /// Two topics have acknowledged it.
     pub fn on_stored(&mut self, letter: &Letter) {
+        if letter.key != self.keys[0].id() {
+            return;
+        }
+        self.change.iter_mut().for_each(|(_, is_stored)| *is_stored |= letter.is_handover);
         letter.owed.iter().for_each(|place| _ = self.owed.remove(place));
         letter.due.iter().for_each(|place| _ = self.due.remove(place));
-        if !self.is_whole() {
-            self.found.extend(&letter.owed);
-        }
+        self.found.iter_mut().for_each(|it| it.extend(&letter.owed));
         if let Some(began) = letter.renewal {
             (self.renewed, self.renewing) = (self.renewed.max(began), None);
         }

@@ -8,6 +8,7 @@ use base::{Identity, MAX_PAYLOAD, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Id;
+use super::handover::Handover;
 
 /// A message is stored once two of so many topics have it, and a whole read is of two.
 pub const TOPICS: usize = 3;
@@ -19,31 +20,106 @@ pub struct Key {
     /// Names the topics. It follows from the first node's key, so that a folder which has lost all else
     /// finds that there is a log.
     pub log: Id,
-    secret: Id,
-    /// The network had no record under it before.
+    pub(super) secret: Secret,
+    /// The network had no record before. Zero if this secret has replaced another.
     pub made: Stamp,
+    /// Those that it has replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) former: Vec<Secret>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Secret(pub(super) Id);
+
+#[derive(Default, Serialize, Deserialize)]
 pub struct Content {
     pub records: Vec<Vec<u8>>,
     /// With this message, all that had been stored by that time has been published again since.
     pub renewal: Option<Stamp>,
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "super::record::if_present"
+    )]
+    pub handover: Option<Handover>,
 }
 
 impl Key {
     pub fn new(identity: &Identity, secret: [u8; 32], made: Stamp) -> Self {
         let log = blake3::derive_key("ledgerpost users' log", &identity.seed()[..]);
-        Self { log: client::Id(log), secret: client::Id(secret), made }
+        Self { log: client::Id(log), secret: Secret(client::Id(secret)), made, former: Vec::new() }
     }
 
     pub fn topics(&self) -> [String; TOPICS] {
-        std::array::from_fn(|number| blake3::keyed_hash(&self.log.0, &[number as u8]).to_string())
+        std::array::from_fn(|number| self.topic(number))
+    }
+
+    /// The topic of what siblings tell each other besides the log.
+    pub fn notes_topic(&self) -> String {
+        self.topic(TOPICS)
+    }
+
+    fn topic(&self, number: usize) -> String {
+        blake3::keyed_hash(&self.log.0, &[number as u8]).to_string()
+    }
+
+    /// Tells keys apart, and gives no secret away.
+    pub fn id(&self) -> Id {
+        self.secret.id()
+    }
+
+    pub fn has_replaced(&self, other: &Self) -> bool {
+        self.former.contains(&other.secret)
+    }
+
+    /// The same key, as the successor of `old` too.
+    pub fn replacing(mut self, old: &[Self]) -> Self {
+        for secret in old.iter().flat_map(|it| it.former.iter().chain([&it.secret])) {
+            if *secret != self.secret && !self.former.contains(secret) {
+                self.former.push(*secret);
+            }
+        }
+        self
+    }
+
+    /// The key of a user's first account, so that two siblings which make it at once make the same.
+    pub fn first_account(&self, user: Id) -> Identity {
+        let key = self.secret.derive("ledgerpost users' first account");
+        Identity::from_seed(blake3::keyed_hash(&key, &user.0).into())
+    }
+
+    pub fn seal(&self, content: &Content) -> Vec<u8> {
+        self.secret.seal(codec::encode(content))
+    }
+
+    pub fn open(&self, message: &[u8]) -> Option<Content> {
+        decode(&self.secret.open(message)?)
+    }
+
+    /// The same for a message under a secret that it has replaced.
+    pub fn open_former(&self, message: &[u8]) -> Option<Content> {
+        decode(&self.former.iter().find_map(|it| it.open(message))?)
+    }
+
+    pub fn seal_note(&self, note: Vec<u8>) -> Vec<u8> {
+        self.secret.for_notes().seal(note)
+    }
+
+    pub fn open_note(&self, message: &[u8]) -> Option<Vec<u8>> {
+        [&self.secret].into_iter().chain(&self.former).find_map(|it| it.for_notes().open(message))
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<Content> {
+    codec::decode_prefix(bytes).ok().map(|(content, _)| content)
+}
+
+impl Secret {
+    pub(super) fn id(&self) -> Id {
+        client::Id(self.derive("ledgerpost users' key id"))
     }
 
     /// The nonce follows from the content, so that no restore can repeat one for another.
-    pub fn seal(&self, content: &Content) -> Vec<u8> {
-        let mut bytes = codec::encode(content);
+    pub(super) fn seal(&self, mut bytes: Vec<u8>) -> Vec<u8> {
         let digest = blake3::keyed_hash(&self.derive("ledgerpost users' nonce"), &bytes);
         let nonce: [u8; NONCE_LEN] = *digest.as_bytes().first_chunk().expect("it is longer");
         self.cipher()
@@ -52,11 +128,16 @@ impl Key {
         [&nonce[..], &bytes].concat()
     }
 
-    pub fn open(&self, message: &[u8]) -> Option<Content> {
+    pub(super) fn open(&self, message: &[u8]) -> Option<Vec<u8>> {
         let (nonce, sealed) = message.split_first_chunk()?;
-        let (nonce, mut sealed) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
-        let bytes = self.cipher().open_in_place(nonce, Aad::empty(), &mut sealed).ok()?;
-        codec::decode_prefix(bytes).ok().map(|(content, _)| content)
+        let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
+        let length = self.cipher().open_in_place(nonce, Aad::empty(), &mut bytes).ok()?.len();
+        bytes.truncate(length);
+        Some(bytes)
+    }
+
+    fn for_notes(&self) -> Self {
+        Self(client::Id(self.derive("ledgerpost users' notes")))
     }
 
     fn cipher(&self) -> LessSafeKey {
@@ -65,6 +146,6 @@ impl Key {
     }
 
     fn derive(&self, purpose: &str) -> [u8; 32] {
-        blake3::derive_key(purpose, &self.secret.0)
+        blake3::derive_key(purpose, &self.0.0)
     }
 }

@@ -19,8 +19,16 @@ fn key(secret: u8) -> Key {
     Key::new(&Identity::from_seed([7; 32]), [secret; 32], START)
 }
 
+fn identity(number: usize) -> Identity {
+    Identity::from_seed([number as u8; 32])
+}
+
+fn own() -> Option<NodeId> {
+    Some(identity(0).id())
+}
+
 fn replica(secret: u8) -> Replica {
-    Replica::new(vec![key(secret)], Standing { whole_at: START, is_suspect: false })
+    Replica::new(identity(0), vec![key(secret)], Standing { whole_at: START, is_suspect: false })
 }
 
 fn id(number: u64) -> Id {
@@ -48,7 +56,7 @@ fn any_record(rng: &mut Rng) -> Record {
     match rng.u8(..8) {
         0 => Record::End(id(a)),
         1 => person(a, name),
-        2 => Record::Device { token: id(a), user: id(b), device },
+        2 => Record::Device { token: id(a), user: id(b), device, series: None },
         3 => Record::Admin {
             node: NodeId([0; 32]),
             token: AdminToken { since: Stamp(a), hash: id(b) },
@@ -103,7 +111,7 @@ struct Node {
 
 impl Node {
     fn start(Disk(rows, standing): &Disk) -> Self {
-        let mut replica = Replica::new(vec![key(1)], *standing);
+        let mut replica = Replica::new(identity(0), vec![key(1)], *standing);
         rows.iter().for_each(|(bytes, is_owed)| _ = replica.insert(bytes, *is_owed));
         let (cursors, publish, read, sign_up, read_at) = Default::default();
         Self { replica, cursors, publish, read, sign_up, read_at, is_up: true }
@@ -174,7 +182,7 @@ impl World {
         if let Some(topic) = topics.pop() {
             for (sent_at, payload) in &self.topics[topic][node.cursors[topic]..] {
                 if self.now - *sent_at < RETENTION {
-                    node.replica.on_message(payload, *sent_at, true);
+                    node.replica.on_message(payload, *sent_at, own());
                 }
             }
             node.cursors[topic] = self.topics[topic].len();
@@ -282,7 +290,7 @@ fn a_whole_copy_has_every_stored_end_and_key_and_sign_ups_never_exceed_their_use
 fn read(replica: &mut Replica, messages: &[Vec<u8>], now: Stamp) -> Option<Doubt> {
     loop {
         let read = replica.begin_read(now);
-        messages.iter().for_each(|it| replica.on_message(it, now, true));
+        messages.iter().for_each(|it| replica.on_message(it, now, own()));
         if replica.end_read(read, now, RETENTION) {
             return replica.doubt();
         }
@@ -294,9 +302,9 @@ fn a_renewal_that_ends_during_a_read_vouches_only_for_the_next() {
     let (mut reader, now) = (replica(1), START + 2 * RETENTION);
     let read = reader.begin_read(now);
     reader.on_message(
-        &key(1).seal(&Content { records: Vec::new(), renewal: Some(now) }),
+        &key(1).seal(&Content { records: Vec::new(), renewal: Some(now), handover: None }),
         now,
-        true,
+        own(),
     );
     assert!(!reader.end_read(read, now, RETENTION));
     assert_eq!(reader.doubt(), Some(Doubt::Unread));
@@ -316,7 +324,7 @@ fn a_log_under_another_secret_changes_nothing_and_is_confirmed_once() {
     assert_eq!(read(&mut replica(1), &messages, START + DEADLINE), Some(Doubt::Unopened));
 
     let mut with_new_node_key = replica(1);
-    with_new_node_key.on_message(&messages[0], START, false);
+    with_new_node_key.on_message(&messages[0], START, None);
     assert_eq!(read(&mut with_new_node_key, &[], START), None);
 }
 
@@ -362,7 +370,7 @@ fn of_two_imports_that_cross_one_is_served_and_both_keys_stay() {
 fn the_format_is_pinned() {
     let mut rng = Rng::with_seed(1);
     let records = (0..100).map(|_| any_record(&mut rng).encode()).collect();
-    let message = key(1).seal(&Content { records, renewal: Some(START) });
+    let message = key(1).seal(&Content { records, renewal: Some(START), handover: None });
     let all = [message, key(1).topics().concat().into_bytes()].concat();
     assert_eq!(format!("{:.16}", hash(all).to_string()), "ce63e34a59a15a3e");
 }

@@ -31,6 +31,15 @@ impl Users {
         accounts
     }
 
+    /// The key for a user's first account. Siblings that make one at once get the same.
+    pub fn first_key(&self, user: &User) -> Identity {
+        let replica = &self.state.lock().replica;
+        match replica.log.is_shared() {
+            true => replica.keys[0].first_account(user.id),
+            false => Identity::from_seed(crate::random()),
+        }
+    }
+
     /// Gives a user their first account.
     pub fn add_account(&self, user: &User, key: &Identity) -> Result<(), Refusal> {
         let state = &mut *self.state.lock();

@@ -153,6 +153,15 @@ impl State {
         }
     }
 
+    /// Siblings know a node's links by its token, even if that is its first.
+    pub(super) fn publish_admin_token(&mut self) {
+        let latest = self.replica.log.admin_tokens(self.node).next();
+        if let Some(first) = latest.filter(|it| it.since == Stamp(0)) {
+            let token = AdminToken { since: clock::wall_clock(), ..first };
+            self.replica.add(&Record::Admin { node: self.node, token });
+        }
+    }
+
     fn is_replaced(&self, token: Id) -> bool {
         is_replaced(&self.replica.log, self.node, token)
     }
@@ -233,8 +242,8 @@ impl Users {
         if (old.token_hash, old.check().is_ok()) == (token, holds) {
             return;
         }
-        let new =
-            User::new(&admin(&old.name), token, old.usage.clone(), &state.config, &self.pools);
+        let shared = (&self.pools, &self.trust);
+        let new = User::new(&admin(&old.name), token, old.usage.clone(), &state.config, shared);
         self.metrics_token.follow(holds.then_some(token));
         if !holds {
             tracing::error!("{}", if state.is_admin_unset() { UNSET } else { REPLACED });

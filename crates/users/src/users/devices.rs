@@ -62,7 +62,8 @@ impl Users {
         }
         let (token, rooms) = (Token::generate(), device.rooms.iter().flatten().count());
         let mut records = Vec::from_iter(expired.into_iter().map(|(token, _)| Record::End(token)));
-        records.push(Record::Device { token: hash(&token.0), user: user.id, device });
+        let series = state.replica.log.series(user.token_hash);
+        records.push(Record::Device { token: hash(&token.0), user: user.id, device, series });
         charge(user, rooms * size_of::<RoomId>(), || self.add(state, &records)).map(|()| token)
     }
 
@@ -72,7 +73,8 @@ impl Users {
         let named = state.replica.log.devices(user.id).filter(|(_, it)| it.name == name);
         let tokens = Vec::from_iter(named.map(|(token, _)| token));
         // It may be the retry of a call that could not be saved.
-        if tokens.is_empty() && (state.fault.is_none() || state.store.has_saved(&state.replica)) {
+        let is_saved = state.fault.is_none() || state.store.has_saved(&state.replica);
+        if tokens.is_empty() && is_saved && !state.owes_siblings() {
             return Err(Refusal::new(Code::NotFound, "you have no device of that name"));
         }
         self.end(state, tokens);
@@ -83,6 +85,7 @@ impl Users {
     pub fn has_ended(&self, token: Id) -> bool {
         let log = &self.state.lock().replica.log;
         log.is_ended(token)
+            || log.was_reset(token)
             || log.device(token).is_some_and(|(user, it)| log.is_ended(user) || it.has_expired())
     }
 
@@ -92,7 +95,7 @@ impl Users {
     }
 
     pub fn by_hash(&self, token: Id) -> Option<Arc<User>> {
-        self.by_token_hash.read().get(&token).cloned()
+        self.seated(token).filter(|it| it.token_hash == token)
     }
 
     /// Ends the sessions of devices whose time is up.
@@ -120,7 +123,7 @@ impl Users {
         let state = self.state.lock();
         match state.config.admin_name.eq_ignore_ascii_case(name) {
             true => self.by_hash(state.admin_hash),
-            false => self.by_hash(live(&state.replica.log, name).next()?.id),
+            false => self.seated(live(&state.replica.log, name).next()?.id),
         }
     }
 }

@@ -7,11 +7,14 @@ use client::{Code, Refusal};
 use tokio::sync::watch;
 
 use super::{State, Users, admin_token};
-use crate::log::{Doubt, Id, Letter, Read, TOPICS};
+use crate::log::{Doubt, Id, Key, Letter, Read};
 use crate::store::USERS_FILE;
+use crate::trust::{TRUST, uptime};
 
 /// How long a call waits for the network to have its revocation, or for the first whole read.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// In the topic of earlier releases, this follows the hash of a token whose user has only been reset.
+const ONLY_THE_TOKEN: [u8; 32] = [0xff; 32];
 
 /// What can be known of the log without waiting for the disk.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -25,7 +28,9 @@ pub struct Progress {
     pub is_in_use: bool,
     pub has_users: bool,
     pub has_accounts: bool,
+    pub has_siblings: bool,
     pub has_letter: bool,
+    pub owes_handover: bool,
     pub has_old_topic_due: bool,
     pub owes_revocation: bool,
     /// Counts of records: all, the first ones that the network has acknowledged, and those on disk.
@@ -53,6 +58,10 @@ impl Doubt {
             Self::Unopened => {
                 "the network has users of this node that its users.key does not open; \
                 its operator must restore that file, or check the users and run `ledgerpost user confirm`"
+            }
+            Self::Replaced => {
+                "the siblings' secret has changed, and this node lacks the new one; \
+                unless it was removed, its operator must run `ledgerpost sibling add` again"
             }
         }
     }
@@ -98,6 +107,8 @@ impl Users {
             is_in_use: log.len() > 1,
             has_users,
             has_accounts: log.has_accounts(),
+            has_siblings: log.is_shared(),
+            owes_handover: replica.owes_handover(),
             has_letter: store.has_key && replica.has_letter(),
             has_old_topic_due: !state.old_topic_due.is_empty(),
             owes_revocation: replica.owes_revocation(),
@@ -106,6 +117,7 @@ impl Users {
             is_saved: store.has_saved(replica),
             has_fault: state.fault.is_some(),
         };
+        self.trust.set_end(replica.can_lapse().then(|| state.read_at + TRUST));
         let was = self.progress().doubt;
         if doubt.is_some() && was.is_none() {
             self.pass.offer();
@@ -149,7 +161,7 @@ impl Users {
 
     /// Otherwise a token that is admitted may have been revoked.
     pub fn are_trusted(&self) -> bool {
-        self.progress().doubt.is_none()
+        self.progress().doubt.is_none() && self.trust.check().is_ok()
     }
 
     /// Returns whether the network has come to store all records so far within `patience`.
@@ -158,8 +170,12 @@ impl Users {
         tokio::time::timeout(patience, progress.wait_for(|it| it.stored >= count)).await.is_ok()
     }
 
-    /// Waits a little for the network to have what has just ended. Fails if the disk lacks that too.
+    /// Waits a little for the network to have what has just ended. Fails if the disk lacks that too, or
+    /// if siblings may.
     pub async fn await_stored(&self) -> Result<(), Refusal> {
+        if self.progress().has_siblings {
+            self.await_siblings().await?;
+        }
         let mut progress = self.watch();
         let old_topic = tokio::time::timeout(PATIENCE, async {
             _ = progress.wait_for(|it| !it.has_old_topic_due).await
@@ -173,8 +189,11 @@ impl Users {
     }
 
     /// Takes the operator's word that the users are right, and lets them in. Waits for the disk.
-    pub fn confirm(&self, now: Stamp) {
+    pub fn confirm(&self, now: Stamp) -> Result<(), Refusal> {
         let state = &mut *self.state.lock();
+        if state.replica.doubt() == Some(Doubt::Replaced) {
+            return Err(Refusal::new(Code::Forbidden, Doubt::Replaced.reason()));
+        }
         if state.replica.doubt().is_some() {
             // No list shows how often a link was used, so that word cannot cover links. A node that has
             // nothing but its first admin token has none, and is to publish nothing.
@@ -190,17 +209,20 @@ impl Users {
             self.wants_read.notify_waiters();
             self.wants_read.notify_one();
         }
+        Ok(())
     }
 
     // Each of the rest may wait for the disk.
 
-    pub fn topics(&self) -> [String; TOPICS] {
-        self.state.lock().replica.keys[0].topics()
+    /// The one that seals.
+    pub fn key(&self) -> Key {
+        self.state.lock().replica.keys[0].clone()
     }
 
     /// Also says whether it must include the topic of earlier releases.
     pub fn begin_read(&self, now: Stamp) -> (Read, bool) {
-        let state = self.state.lock();
+        let state = &mut *self.state.lock();
+        state.reading = uptime();
         (state.replica.begin_read(now), state.store.lacks_old_topic)
     }
 
@@ -208,11 +230,7 @@ impl Users {
         let state = &mut *self.state.lock();
         let known = state.replica.log.len();
         for it in messages {
-            state.replica.on_message(
-                &it.payload,
-                it.key.sent_at,
-                it.verified && it.origin == state.node,
-            );
+            state.replica.on_message(&it.payload, it.key.sent_at, it.verified.then_some(it.origin));
         }
         state.merges += u64::from(state.replica.log.len() > known);
         self.follow(state);
@@ -221,7 +239,11 @@ impl Users {
     /// The same for the topic of earlier releases. The log's own topics get these once it is whole.
     pub fn take_old_messages(&self, messages: &[Message]) {
         let state = &mut *self.state.lock();
-        for hash in messages.iter().flat_map(|it| it.payload.as_chunks().0) {
+        let mut hashes = messages.iter().flat_map(|it| it.payload.as_chunks().0).peekable();
+        while let Some(hash) = hashes.next() {
+            if hashes.next_if_eq(&&ONLY_THE_TOKEN).is_some() {
+                continue;
+            }
             let end = crate::log::Record::End(client::Id(*hash));
             state.merges += u64::from(state.replica.insert(&end.encode(), false));
         }
@@ -231,24 +253,39 @@ impl Users {
     /// Returns false if it takes another read to tell whether the log is whole.
     pub fn end_read(&self, read: Read, now: Stamp, retention: Duration) -> bool {
         let state = &mut *self.state.lock();
-        let (was_whole, renewing) = (state.replica.is_whole(), state.replica.renewing());
+        if self.trust.check().is_err() {
+            state.replica.lapse();
+        }
+        let State { replica, .. } = &*state;
+        let (was_whole, known) = (replica.is_whole(), replica.log.len());
+        let (renewing, renewed, ends) =
+            (replica.renewing(), replica.renewed(), replica.log.ended().len());
         let is_told = state.replica.end_read(read, now, retention);
         (state.retention, state.store.lacks_old_topic) = (retention, false);
-        if state.replica.renewing() != renewing {
-            state.old_topic_due = state.replica.log.ended().collect();
+        let State { replica, old_topic_due, merges, .. } = &mut *state;
+        // Each sibling has a topic of its own there.
+        if replica.renewing() != renewing || was_whole && replica.renewed() != renewed {
+            old_topic_due
+                .extend(replica.log.ended().iter().copied().chain(replica.log.reset_users()));
+        } else if replica.log.is_shared() {
+            old_topic_due.extend(&replica.log.ended()[ends..]);
         }
-        state.merges += u64::from(state.replica.is_whole() != was_whole);
-        if was_whole {
-            self.follow(state)
-        } else {
+        *merges += u64::from(replica.is_whole() != was_whole || replica.log.len() > known);
+        if is_told && replica.is_whole() {
+            state.read_at = state.reading;
+        }
+        self.follow(state);
+        self.read_at.send_replace(state.read_at);
+        if !was_whole {
             self.keep(state, retention / 16)
         }
         is_told
     }
 
-    /// What to publish, while [`Progress::has_letter`].
-    pub fn letter(&self) -> Letter {
-        self.state.lock().replica.letter()
+    /// What to publish, while [`Progress::has_letter`], with the key in whose topics.
+    pub fn letter(&self) -> Option<(Key, Letter)> {
+        let replica = &self.state.lock().replica;
+        replica.has_letter().then(|| (replica.keys[0].clone(), replica.letter()))
     }
 
     pub fn on_stored(&self, letter: &Letter) {
@@ -257,15 +294,16 @@ impl Users {
         self.tell_progress(state);
     }
 
-    /// Hashes for the topic of earlier releases, so that going back to one revives no token.
-    pub fn old_topic_due(&self) -> Vec<Id> {
-        self.state
-            .lock()
-            .old_topic_due
-            .iter()
-            .copied()
-            .take(MAX_PAYLOAD / size_of::<Id>())
-            .collect()
+    /// Hashes for the topic of earlier releases, so that going back to one revives no token, and their message.
+    pub fn old_topic_due(&self) -> (Vec<Id>, Vec<u8>) {
+        let State { old_topic_due, replica, .. } = &*self.state.lock();
+        let most = MAX_PAYLOAD / size_of::<[Id; 2]>();
+        let hashes = Vec::from_iter(old_topic_due.iter().copied().take(most));
+        let entry = |id: &Id| {
+            [id.0].into_iter().chain((!replica.log.is_ended(*id)).then_some(ONLY_THE_TOKEN))
+        };
+        let payload = hashes.iter().flat_map(entry).flatten().collect();
+        (hashes, payload)
     }
 
     pub fn on_stored_in_old_topic(&self, hashes: &[Id]) {

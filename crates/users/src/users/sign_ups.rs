@@ -1,19 +1,21 @@
-//! Users who come by a link.
+//! Users who come by a link, or come back by one.
 //!
 //! A sign-up makes a claim, waits until the network has that, reads the log whole, and succeeds only if the
 //! claims do not exceed the link's uses. Of any two that succeed, one has thus counted the other, on whatever disk.
 
 use std::time::Duration;
 
-use base::Stamp;
-use client::{Code, Refusal};
+use base::{NodeId, Stamp};
+use client::{Code, Refusal, invalid};
 
-use super::{Profile, State, Users};
+use super::{Profile, State, Users, called};
 use crate::log::{Device, Id, Link, Record, Subject, hash};
 use crate::{Token, User, legacy};
 
 /// The name of the token that a sign-up gives.
 const FIRST_DEVICE: &str = "first";
+/// Whoever has such a link is that user.
+const RESET_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -44,6 +46,28 @@ impl Users {
         admin.check()?;
         let link = Link { uses, expires, series: state.series() };
         self.add(state, &[Record::Link { code: hash(&code.0), link }]).map(|()| code)
+    }
+
+    /// [Ends](Self::end) all tokens of a user. Returns the code of a link that gives her another, and its end.
+    pub fn reset(&self, name: &str) -> Result<(Token, Stamp), Refusal> {
+        let state = &mut *self.state.lock();
+        // The name may have passed to somebody else, who would get this account.
+        state.replica.doubt().map_or(Ok(()), Err)?;
+        let [user] = called(&state.replica.log, name)?[..] else {
+            return Err(invalid("two users have that name; revoke them, and use `room recover`"));
+        };
+        let (token, expires) = (Token::generate(), clock::wall_clock() + RESET_LIFE);
+        let (code, link) = (hash(&token.0), Link { uses: 1, expires, series: state.series() });
+        state.old_topic_due.extend(state.replica.log.devices(user).map(|it| it.0).chain([user]));
+        state.replica.add(&state.replica.log.reset(user, code));
+        state.replica.add(&Record::Link { code, link });
+        self.keep(state, Duration::MAX);
+        Ok((token, expires))
+    }
+
+    /// Whether the link with this code leads to a user who has been [reset](Self::reset). May wait for the disk.
+    pub fn is_reset(&self, code: &str) -> bool {
+        self.state.lock().replica.log.user_of_reset(hash(code)).is_some()
     }
 
     /// The log must be whole. Waits for the disk.
@@ -90,9 +114,15 @@ impl Users {
         if !state.is_open(claim)? {
             return Ok(false);
         }
-        let (user, device) = (claim.user(), Device::unlimited(FIRST_DEVICE));
-        let mut records = self.enrol(state, user, &mut Profile { name, ..Profile::default() })?;
-        records.push(Record::Device { token: claim.token, user, device });
+        state.replica.doubt().map_or(Ok(()), Err)?;
+        let known = state.replica.log.user_of_reset(claim.code);
+        let (user, device) = (known.unwrap_or(claim.user()), Device::unlimited(FIRST_DEVICE));
+        let mut records = match known {
+            Some(_) => Vec::new(),
+            None => self.enrol(state, user, &mut Profile { name, ..Profile::default() })?,
+        };
+        let series = known.and(Some(claim.code));
+        records.push(Record::Device { token: claim.token, user, device, series });
         self.add(state, &records).map(|()| true)
     }
 
@@ -123,16 +153,17 @@ impl State {
         if user.is_some() {
             return Ok(false);
         }
-        let series = [self.series(), legacy::inherited_links(self.node)];
+        let series = self.open_series();
         let is_open = |it: Link| series.contains(&it.series) && it.expires > clock::wall_clock();
         let has_use = self.admin_token().is_some()
             && log.link(code).is_some_and(is_open)
+            && !log.user_of_reset(code).is_some_and(|it| log.is_ended(it))
             && log.has_use_for(code, token);
         if has_use { Ok(true) } else { Err(no_sign_up()) }
     }
 
     pub(super) fn close_links(&mut self) {
-        for series in [self.series(), legacy::inherited_links(self.node)] {
+        for series in self.open_series() {
             self.end(series);
         }
         // That series may have been closed long ago, and the network have links of later ones.
@@ -143,9 +174,21 @@ impl State {
         }
     }
 
-    /// That of the links which work. It ends with the admin token or the node's key, or when it is closed.
+    /// Those of the links which work: this node's, and its siblings'.
+    fn open_series(&self) -> Vec<Id> {
+        let log = &self.replica.log;
+        let others = log.siblings().map(|(_, it)| it.node).filter(|it| *it != self.node);
+        let others = others.filter_map(|node| Some((node, log.admin_tokens(node).next()?.hash)));
+        let series = |(node, token)| [self.series_of(node, token), legacy::inherited_links(node)];
+        others.chain([(self.node, self.admin_hash)]).flat_map(series).collect()
+    }
+
     fn series(&self) -> Id {
-        let State { node, admin_hash, .. } = self;
+        self.series_of(self.node, self.admin_hash)
+    }
+
+    /// That of a node's new links. It ends with the admin token or the node's key, or when it is closed.
+    fn series_of(&self, node: NodeId, admin_hash: Id) -> Id {
         let closed = self.replica.log.setting(Subject::LinksClosed, hash(node.to_string()));
         let since = closed.map_or_else(String::new, |(version, _)| format!(" {}", version.0));
         let all = (0_u64..)

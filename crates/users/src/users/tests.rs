@@ -104,7 +104,7 @@ fn files_that_are_older_than_the_network_remembers_admit_nobody_until_they_are_c
     for _ in 0..2 {
         assert_eq!(read_nothing(&open(home.path()), 2 * mesh::RETENTION), Some(Doubt::Expired));
     }
-    open(home.path()).confirm(clock::wall_clock() + 2 * mesh::RETENTION);
+    open(home.path()).confirm(clock::wall_clock() + 2 * mesh::RETENTION).unwrap();
     assert_eq!(read_nothing(&open(home.path()), 2 * mesh::RETENTION), None);
 }
 
@@ -269,7 +269,7 @@ fn an_admin_token_that_an_earlier_releases_marks_call_replaced_gets_a_successor(
 fn one_user_cannot_fill_the_log_and_her_limit_holds_up_nobody_else() {
     let home = tempfile::tempdir().unwrap();
     let users = open(home.path());
-    users.confirm(clock::wall_clock());
+    users.confirm(clock::wall_clock()).unwrap();
     let [eve, ada] = ["eve", "ada"].map(|name| {
         let (_, token) = users.create(Profile { name: name.into(), ..Profile::default() }).unwrap();
         users.find(&token.0).unwrap()

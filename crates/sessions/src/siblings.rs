@@ -1,0 +1,167 @@
+//! The other nodes that serve this node's users: joining and removing them, and hearing from them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base::{Message, NodeId};
+use client::{Code, Refusal};
+use mesh::{Call, Command, Reply};
+use parking_lot::Mutex;
+use users::{Key, Siblings, TOPICS, User, Users};
+
+use super::users_log::start;
+use super::{DEADLINE, Line, Service, too_late};
+
+/// A node that has heard no neighbour for so long pings some, and waits half as long for them.
+const SILENCE: Duration = Duration::from_secs(2);
+/// Before a stream that has ended is opened again.
+const PAUSE: Duration = Duration::from_secs(5);
+/// No key opens it.
+const FAREWELL: &[u8] = b"this node has joined siblings";
+
+/// One for each of the log's topics. They end when this is dropped.
+struct Streams<'a>(Line, &'a Service);
+
+impl Drop for Streams<'_> {
+    fn drop(&mut self) {
+        let calls = (0..TOPICS as u64).map(|number| self.0.call(number));
+        self.1.switch.submit(calls.map(|call| (call, Command::Unsubscribe)));
+    }
+}
+
+impl Service {
+    /// The secret with which other nodes become siblings of this one, which users reach at `url`.
+    pub async fn siblings_secret(self: &Arc<Self>, url: Option<String>) -> Result<Key, Refusal> {
+        let url = url.as_deref().map(Siblings::check_url).transpose()?;
+        self.enlist(url).await?;
+        self.with_users(Users::key).await
+    }
+
+    async fn enlist(self: &Arc<Self>, url: Option<String>) -> Result<(), Refusal> {
+        self.read_users().await?;
+        self.with_users(move |users| users.enlist(url)).await??;
+        self.await_network().await
+    }
+
+    async fn await_network(&self) -> Result<(), Refusal> {
+        self.users.await_network(DEADLINE).await.then_some(()).ok_or_else(too_late)
+    }
+
+    /// Makes this node a sibling of those that have `key`. It must not be cancelled, and can be repeated.
+    pub async fn join_siblings(self: &Arc<Self>, key: Key, url: String) -> Result<(), Refusal> {
+        let url = Siblings::check_url(&url)?;
+        let reading = self.users_log.reading.lock().await;
+        let (topics, now) = (self.log_topics(&key), self.neighbours_time().await?);
+        let (old, trial) = self.with_users(move |users| (users.key(), users.trial(key))).await?;
+        let trial = Mutex::new(trial?);
+        let take = |all: Vec<Message>| {
+            for it in all {
+                trial.lock().on_message(
+                    &it.payload,
+                    it.key.sent_at,
+                    it.verified.then_some(it.origin),
+                );
+            }
+            std::future::ready(Ok(()))
+        };
+        let read = trial.lock().begin_read(now);
+        let retention = self.read_two(&topics, &mut topics.each_ref().map(start), take).await?;
+        let mut trial = trial.into_inner();
+        let has_moved = trial.keys[0].log != old.log;
+        let join = move |users: &Users| {
+            trial.end_read(read, now, retention);
+            users.join(&trial)
+        };
+        self.with_users(join).await??;
+        drop(reading);
+        // A backup from before then finds that it lacks a key, and does not call its users' tokens unknown.
+        if has_moved {
+            _ = self.publish_in_two(&old, FAREWELL).await;
+        }
+        self.enlist(Some(url)).await
+    }
+
+    /// Changes the secret, so that `node` can neither read nor write the log. It must not be cancelled.
+    pub async fn remove_sibling(self: &Arc<Self>, node: NodeId) -> Result<(), Refusal> {
+        self.read_users().await?;
+        self.with_users(move |users| users.remove_sibling(node)).await??;
+        self.read_users().await?;
+        // Until the log has been renewed, the new secret alone rebuilds no node.
+        let renewed = self.await_progress(|it| !it.has_letter);
+        tokio::time::timeout(DEADLINE, renewed).await.map_err(|_| too_late())?;
+        if self.users.siblings().present.iter().any(|it| it.node == node) {
+            let problem = "another removal was under way; repeat this one";
+            return Err(Refusal::new(Code::Unavailable, problem));
+        }
+        Ok(())
+    }
+
+    /// The other nodes at which the token of `user` works.
+    pub fn siblings_of(&self, user: &User) -> Vec<client::Sibling> {
+        let mut all = if user.is_admin { Vec::new() } else { self.users.siblings().addresses() };
+        all.retain(|it| it.node.0 != self.id.0);
+        all
+    }
+
+    /// Fails if a sibling might serve users better, since no neighbour answers.
+    pub async fn check_touch(&self) -> Result<(), Refusal> {
+        let began = Instant::now();
+        while self.users.progress().has_siblings {
+            let Reply::Status(status) = self.ask(Command::Status).await? else {
+                unreachable!("the core answers Status with its status")
+            };
+            if status.silence > SILENCE / 2 {
+                self.switch.submit([(Call { session: 0, number: 0 }, Command::Ping)]);
+            }
+            if status.silence < SILENCE {
+                break;
+            }
+            if began.elapsed() > SILENCE / 2 {
+                return Err(Refusal::new(
+                    Code::Unavailable,
+                    "no neighbour answers this node; try a sibling",
+                ));
+            }
+            tokio::time::sleep(SILENCE / 40).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn follow_siblings(self: Arc<Self>) {
+        let lapses = async {
+            loop {
+                self.users.await_lapse().await;
+                _ = self.with_users(Users::lapse).await;
+            }
+        };
+        let news = async {
+            loop {
+                self.await_progress(|it| it.has_siblings).await;
+                tokio::select! {
+                    () = self.listen() => tokio::time::sleep(PAUSE).await,
+                    () = self.await_progress(|it| !it.has_siblings) => {}
+                }
+            }
+        };
+        tokio::join!(lapses, news);
+    }
+
+    /// Has the log read whenever a sibling writes to it, until a stream ends. That only saves time: nothing
+    /// rests on these streams.
+    async fn listen(self: &Arc<Self>) {
+        let Ok(key) = self.with_users(Users::key).await else { return };
+        let Streams(line, _) = &Streams(self.switch.connect(usize::MAX), self);
+        let topics = (0..).zip(self.log_topics(&key));
+        self.switch
+            .submit(topics.map(|(number, topic)| (line.call(number), Command::Listen { topic })));
+        while let Ok(mail) = line.mailbox.take().await {
+            for (_, reply) in mail.replies() {
+                match reply {
+                    Reply::Subscribed(Err(_)) => return,
+                    Reply::Event(event) if event.message.origin == self.id => {}
+                    _ => self.users.wish_for_news(),
+                }
+            }
+        }
+    }
+}
