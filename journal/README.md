@@ -210,6 +210,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 ## Pages and cursors
 
+- [Keepers disown the marks of stores that served apart](keepers-disown-foreign-marks.md)
 - [A cursor is a key and a mark for each keeper](cursors.md)
 - [A late message counts once for each keeper, so wrong clocks cause no repeats](old-repeats-beside-wrong-clocks.md)
 - [No one keeper's word hides a message](one-liar.md)

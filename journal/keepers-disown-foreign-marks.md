@@ -1,8 +1,5 @@
 # Keepers disown the marks of stores that served apart
 
-**Built in b252a2b4, and taken back.** It mends both tests below, but `subscribers_whose_root_dies_get_their_gap_in_order…` then fails: a page after a stream's last cursor repeats messages.
-No marks are disowned in that run, and no stream reads history. So the likely cause is that one more save shifts the simulator's draws onto a repeat that was always possible. That is not traced. Mend it, and bring the commit back.
-
 **Problem.** Stores that are restored together can take themselves for a topic's group. Their cursors cover what the true group acknowledged meanwhile, which the reader then never gets.
 Only a network of three or four was recognised, and only by a keeper that had run ever since. Two tests were expected to fail: five restored stores, and three beside keepers that have restarted.
 
@@ -11,7 +8,7 @@ Only a network of three or four was recognised, and only by a keeper that had ru
 | A cursor names its group's generation. | Reasoned: streams take their marks from signed reports, which have none. Cursors that are out already would gain nothing, and a generation is no ancestor merely by being lower. |
 | A keeper says since when its group has been unchanged. | Reasoned: any later change hides it, as when the restored stores come back. |
 | Count the marks and the keepers that were there at the time, which must not pass five. | Reasoned: two restored stores that are still keepers hide it. |
-| **A keeper saves the groups that it has served in, and judges the marks that a read brings.** | Built. Marks name their keepers already, so a cursor's text is as it was. |
+| **A keeper saves the groups that it has served in, and judges the marks that a read brings.** | Kept. Marks name their keepers already, so a cursor's text is as it was. |
 
 A keeper disowns marks if too few are from any group that can have served at their time. It counts every later group of its own too, since it may have come late to those.
 It forgets a span that it leaves, that merges with another, or that its disk has lost. The reader starts again from the first message once two keepers disown its marks, so one liar costs no repeat.

@@ -72,6 +72,7 @@ impl Core {
             }
             Action::Spans(spans) => self.out.push(Output::Spans(spans)),
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
+            Action::SaveLineage(value) => self.save(Shelf::Lineage, &[], Some(value)),
             Action::SaveFloors((key, value)) => self.save(Shelf::Floors, &key, value),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
             Action::Served(served) => self.on_served(served),
@@ -130,6 +131,7 @@ impl Core {
         let (now, informed) = (self.now.instant, self.is_informed());
         let Some(keeper) = &mut self.keeper else { return };
         keeper.tick(self.now);
+        keeper.note_groups(self.now.instant, self.gossip.directory());
         let listing = self
             .credential
             .as_ref()
@@ -240,6 +242,7 @@ impl Core {
         self.twin.handle_directory(self.now.instant, directory);
         if let Some(keeper) = &mut self.keeper {
             keeper.replica_mut().set_directory(self.now, directory);
+            keeper.note_groups(self.now.instant, directory);
         }
         self.auditor.handle_directory(directory);
         self.streams_on_regrouping();

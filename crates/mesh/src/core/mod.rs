@@ -137,6 +137,7 @@ impl Core {
             let saved = crate::keeper::Saved {
                 replica: saved.take_one(Shelf::Replica),
                 count: saved.take_one(Shelf::Retention),
+                lineage: saved.take_one(Shelf::Lineage),
                 floors: saved.take(Shelf::Floors),
             };
             Box::new(Keeper::new(

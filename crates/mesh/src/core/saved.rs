@@ -29,6 +29,7 @@ pub enum Shelf {
     /// The rest of the key is a chapter's id and a message's.
     Strays = b'f',
     Floors = b'x',
+    Lineage = b'e',
     /// Only release 0.4.0 wrote these, and a start removes them.
     Voided = b'v',
     Senders = b's',

@@ -35,6 +35,7 @@ pub struct Position {
     pub reach: Reach,
     pub owed: Stamp,
     pub five_since: Option<Stamp>,
+    pub disowns_marks: bool,
     /// For a topic's contents.
     pub pace: Option<Pace>,
     /// Marks up to this one may have been given from another disk, by a twin.
@@ -168,6 +169,7 @@ impl Answering {
             expired: None,
             owed: fetch.then_some(at.owed),
             five_since: at.five_since.filter(|_| onward),
+            disowns_marks: at.disowns_marks,
             pace: at.pace,
             earliest: if is_back { until } else { Stamp(0) },
             late: Vec::new(),

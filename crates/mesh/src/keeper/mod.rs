@@ -12,6 +12,7 @@ mod carried;
 mod floors;
 mod inspection;
 mod legibility;
+mod lineage;
 mod readings;
 mod retention;
 mod serve;
@@ -25,7 +26,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
-use membership::{Change, Credential, Directory, Gossip, View};
+use membership::{Change, Credential, Directory, Gossip, Group, View};
 use replica::{Access, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expired, Expiry, Query, StoreError, Synced};
 
@@ -33,6 +34,7 @@ use self::answer::Answering;
 use self::floors::Floors;
 use self::inspection::Inspections;
 use self::legibility::Legibility;
+use self::lineage::Lineage;
 use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
@@ -60,6 +62,8 @@ pub enum Action {
     Spans(Option<Vec<Span>>),
     /// Replaces [`Saved::count`].
     SaveCount(Vec<u8>),
+    /// Replaces [`Saved::lineage`].
+    SaveLineage(Vec<u8>),
     /// Changes [`Saved::floors`].
     SaveFloors(floors::Save),
     Send(NodeId, KeeperNote),
@@ -101,6 +105,7 @@ pub enum Caller {
 pub struct Saved {
     pub replica: Option<Vec<u8>>,
     pub count: Option<Vec<u8>>,
+    pub lineage: Option<Vec<u8>>,
     pub floors: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -110,6 +115,7 @@ pub struct Keeper {
     replica: Replica,
     retention: Retention,
     floors: Floors,
+    lineage: Lineage,
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
@@ -184,6 +190,7 @@ impl Keeper {
             replica,
             retention,
             floors,
+            lineage: Lineage::open(saved.lineage.as_deref()),
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
@@ -262,6 +269,21 @@ impl Keeper {
             self.floors.limit(present);
         }
         self.replica.tick(now, replica::Arrival { clock, durable });
+    }
+
+    /// Call at each tick and each new `directory`, once the replica has had that.
+    pub fn note_groups(&mut self, now: Instant, directory: &Directory) {
+        let is_ready = |it: &Group| {
+            let position = it.span.first;
+            self.replica.ready_since(position).is_some()
+                && self.replica.keepers(position) == &it.keepers[..]
+        };
+        // An old disk has missed any number of groups.
+        let known =
+            directory.groups_of(&self.id).filter(|it| is_ready(it) || !self.replica.lacks_past());
+        let spans = known.map(|it| (it.span, is_ready(it).then_some(&it.keepers[..])));
+        let clock = self.writes.clock(now).max(self.replica.arrival_floor());
+        self.actions.extend(self.lineage.follow(clock, spans).map(Action::SaveLineage));
     }
 
     /// Works out what has expired, among the fellows that it has now.

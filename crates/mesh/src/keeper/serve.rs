@@ -164,6 +164,8 @@ impl Keeper {
             reach: self.retention.reach(clock),
             owed: self.retention.owed(now).horizon(),
             five_since: self.replica.five_since(read.topic.prefix()),
+            disowns_marks: matches!(&read.question, Question::Scan { late: Some(late), .. }
+                if self.lineage.disowns(read.topic.prefix(), &late.marks)),
             pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),
             excused: self.replica.excused(read.topic.prefix()),
             given_up: self.replica.given_up_at(read.topic.prefix()),

@@ -206,8 +206,20 @@ impl Cursor {
         } else if let Some(then) = self.among_few.take()
             && findings.flat_map(|it| it.five_since).any(|since| then - since > LOOK_BACK)
         {
-            self.rewind = Some(Box::new(Rewind { key: Key::MIN, is_to_start: false }));
+            self.start_again();
         }
+    }
+
+    /// Takes any read. The reader starts again if two keepers say that its marks are from stores which served apart.
+    pub(crate) fn heed_disowning(&mut self, findings: &[(NodeId, Finding)]) {
+        let is_of_a_group = self.marks.len() >= COPIES || self.among_few.is_some();
+        if is_of_a_group && findings.iter().filter(|it| it.1.disowns_marks).count() >= 2 {
+            self.start_again();
+        }
+    }
+
+    fn start_again(&mut self) {
+        self.rewind = Some(Box::new(Rewind { key: Key::MIN, is_to_start: false }));
     }
 
     /// The cursor as URL-safe text. Any node of the network accepts it.

@@ -140,6 +140,9 @@ pub struct Finding {
     /// With `expired`, but not from release 0.3.0.
     #[serde(default)]
     pub detail: Option<Box<ExpiryDetail>>,
+    /// The reader's marks are from stores that were not the topic's group at that time.
+    #[serde(default)]
+    pub disowns_marks: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -227,6 +230,7 @@ impl Finding {
             expired: None,
             owed: None,
             five_since: None,
+            disowns_marks: false,
             pace: None,
             earliest,
             late,

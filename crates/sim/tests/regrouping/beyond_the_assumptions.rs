@@ -1,39 +1,7 @@
 //! Runs that break an assumption of the guarantees. Each test is expected to fail.
 
-use super::formers::{
-    ISLAND, families, island_cursor_misses, island_of, joined, meet, trickler, with_an_island,
-};
+use super::formers::{ISLAND, families, trickler, with_an_island};
 use super::*;
-
-/// Three keepers went back to old disks, where the guarantees assume two. The others expose such a
-/// cursor by saying since when the network has had five stores, which one that was down cannot know.
-///
-/// What holds: `a_cursor_from_three_restored_stores_misses_nothing_before_or_after_the_meeting`.
-#[test]
-#[should_panic(expected = "3 of 3 seeds")]
-fn a_cursor_from_three_restored_stores_misses_nothing_though_all_others_have_restarted() {
-    let restart = |world: &mut World, cut| {
-        meet(world, cut);
-        joined(world).into_iter().for_each(|store| world.kill(store));
-        joined(world).into_iter().for_each(|store| world.start(store));
-        world.run_for(30 * SECOND);
-    };
-    assert_none(3, |seed| island_cursor_misses(with_an_island(lossy(seed, 3)), restart));
-}
-
-/// Five keepers went back to old disks, where the guarantees assume two. They are a whole group, so
-/// their cursors look like any other.
-///
-/// What holds: `a_cursor_from_three_restored_stores_misses_nothing_before_or_after_the_meeting`.
-#[test]
-#[should_panic(expected = "3 of 3 seeds")]
-fn a_cursor_from_five_restored_stores_misses_nothing() {
-    assert_none(3, |seed| {
-        let world = filled(lossy(seed, 5));
-        let island = world.stores();
-        island_cursor_misses(island_of(world, &island), meet)
-    });
-}
 
 /// Three keepers went back to old disks, and handed over to three stores of one family that the rest
 /// never knew as keepers. If pages waited for such stores without end, any member could stop a topic by

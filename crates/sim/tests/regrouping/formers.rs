@@ -167,9 +167,15 @@ fn readers_get_what_was_acknowledged_apart_though_a_returning_store_is_ready_bef
 /// The rest take a message in each of some topics. Returns how many of those topics' streams give it at
 /// the meeting, and how many there are. They began at the island before it came, or else after it.
 fn given_at_the_meeting(seed: u64, at_island: bool) -> (usize, usize) {
-    let mut settings = lossy(seed, 3);
+    given_at_the_meeting_of(3, seed, at_island)
+}
+
+fn given_at_the_meeting_of(stores: usize, seed: u64, at_island: bool) -> (usize, usize) {
+    let mut settings = lossy(seed, stores);
     settings.replica.vote_out_after = VOTED_OUT.0;
-    let (mut world, cut) = with_an_island(settings);
+    let world = World::running(settings);
+    let island = world.stores();
+    let (mut world, cut) = island_of(world, &island);
     let (relay, topics) = (world.relays()[0], (0..TOPICS).map(topic));
     world.run_for(LONG_VOTED_OUT.1);
     let listen = |world: &mut World, node| -> Vec<_> {
@@ -292,6 +298,50 @@ fn a_cursor_from_three_restored_stores_misses_nothing_before_or_after_the_meetin
     let mut settings = lossy(3, 3);
     settings.replica.vote_out_after = VOTED_OUT.0;
     assert_eq!(island_cursor_misses(with_an_island(settings), |_, _| {}), Some(false));
+}
+
+#[test]
+fn a_cursor_from_three_restored_stores_misses_nothing_though_all_others_have_restarted() {
+    let restart = |world: &mut World, cut| {
+        meet(world, cut);
+        joined(world).into_iter().for_each(|store| world.kill(store));
+        joined(world).into_iter().for_each(|store| world.start(store));
+        world.run_for(30 * SECOND);
+    };
+    assert_none(3, |seed| island_cursor_misses(with_an_island(lossy(seed, 3)), restart));
+}
+
+#[test]
+fn a_cursor_from_five_restored_stores_misses_nothing() {
+    assert_none(3, |seed| {
+        let world = filled(lossy(seed, 5));
+        let island = world.stores();
+        island_cursor_misses(island_of(world, &island), meet)
+    });
+}
+
+/// The five are voted out and come back, and the rest restart, before the cursor is used.
+#[test]
+fn a_cursor_from_five_restored_stores_misses_nothing_though_its_group_has_changed_since() {
+    assert_none(3, |seed| {
+        let mut settings = lossy(seed, 5);
+        settings.replica.vote_out_after = VOTED_OUT.0;
+        let world = filled(settings);
+        let island = world.stores();
+        island_cursor_misses(island_of(world, &island), |world, cut| {
+            meet(world, cut);
+            world.stores().into_iter().for_each(|store| world.kill(store));
+            world.stores().into_iter().for_each(|store| world.start(store));
+            world.run_for(30 * SECOND);
+        })
+    });
+}
+
+#[test]
+fn streams_at_five_restored_stores_get_what_the_rest_acknowledged_meanwhile() {
+    assert_none(3, |seed| {
+        Some(given_at_the_meeting_of(5, seed, true)).map(|(given, all)| given < all)
+    });
 }
 
 /// It grows from three stores to five, and then has four for a while. One of those is paused meanwhile.

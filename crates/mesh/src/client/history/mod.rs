@@ -467,6 +467,7 @@ impl History {
             }
             (None, Ok(())) => {
                 paging.complete &= is_sure;
+                paging.from.heed_disowning(&findings);
                 if paging.complete {
                     paging.from.vet(group.len(), &findings);
                 }

@@ -187,6 +187,7 @@ impl Follower {
             Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
             Stage::Sweeping(_) => Some((Cause::Move, !missed.messages.is_empty())),
+            _ if tally.is_foreign_to(cx.host.group(start.topic)) => Some((Cause::Move, true)),
             _ if tally.lacks_straggler_of_gap(missed) => Some((Cause::Move, true)),
             _ => {
                 let gap = tally.fill(cx.now, &tally.screen(missed)).err();

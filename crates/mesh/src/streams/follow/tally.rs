@@ -187,6 +187,13 @@ impl Tally {
         self.cursor.among_few.is_some() && usize::from(self.panel.size) == GROUP
     }
 
+    /// The same, where its marks are mostly of other stores. No report may move them before that read.
+    pub fn is_foreign_to(&self, group: &Group) -> bool {
+        let marks = &self.cursor.marks;
+        let kept = group.keepers.iter().filter(|id| marks.get(*id).is_some()).count();
+        marks.len() >= COPIES && kept < COPIES
+    }
+
     /// Whether a read of these `keepers` shows what any one of them leaves out.
     pub fn are_enough(&self, keepers: &Marks) -> bool {
         keepers.checked(&self.panel).is_some()
