@@ -26,3 +26,13 @@ Two keepers that both missed a group with two other members, which came and went
 It was not built. The two other holders take that home's last messages again, and their arrivals then look like a retry's.
 Marking those as copies would hide a true retry behind them from a reader of 0.4.0, which sees only the latest arrival: a repeat would become a loss.
 A fourth kind of arrival has no bits left, since logs hold all six other values as publishes. It needs a new row in the log, and can come once no reader of 0.4.0 is left.
+
+## The repeat that held it up
+
+It was first taken back, since a page after a stream's last cursor then repeated messages (`subscribers_whose_root_dies…`). No marks were disowned there: one more save had moved the simulator's draws onto two old faults.
+That scenario showed them in 3 of 160 fresh seeds, and in none of 400 once both were mended. Both lay in the round that asks keepers whether the reader has had a late message.
+
+- It named a dead keeper and a live one whose answer had lost a packet. Its second try asked only the dead one, and it then gave up, as an errand does whose quorum is out of reach. But any answer is of use to that round, so it now waits for those that are on their way.
+- A keeper that had been slow was asked only about messages that arrived elsewhere before its mark. The cursor's own last message can reach the others half a millisecond after the root, and now counts as a likely repeat.
+
+`a_streams_cursor_repeats_nothing_though_one_keeper_is_dead_and_another_is_slow` fails without either.

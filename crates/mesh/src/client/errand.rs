@@ -470,6 +470,11 @@ impl Errand {
         self.quorum.cause().is_some_and(|cause| is_rebuff(cause) && !avoidable(cause))
     }
 
+    /// Whether the answers that are on their way would be of use. Any one is, to an optional read.
+    pub fn may_gain(&self) -> bool {
+        self.quorum.may_be_completed() || self.task.is_optional && self.quorum.waiting() > 0
+    }
+
     /// Whether it is a read that a majority has answered, and that waits for one of two which have failed it.
     pub fn awaits_fourth(&self) -> bool {
         self.task.insists && self.quorum.has_majority() && self.quorum.have_the_rest_failed()

@@ -325,9 +325,7 @@ impl<P: Publishers> Errands<P> {
         let deadline = entry.errand.task.deadline;
         entry.wake = match next {
             // A keeper that is only late is not out of reach. Under strain it counts as overloaded.
-            Next::End(Err(Refusal::Unreachable))
-                if now < deadline && entry.errand.quorum.may_be_completed() =>
-            {
+            Next::End(Err(Refusal::Unreachable)) if now < deadline && entry.errand.may_gain() => {
                 entry.is_spent = true;
                 deadline
             }

@@ -191,8 +191,11 @@ impl Quorum {
 
     /// Whether all that it lacks may yet come, from keepers that have its request on their own links.
     pub fn may_be_completed(&self) -> bool {
-        let waiting = self.keepers.iter().filter(|it| it.waiting).count();
-        (1..=waiting).contains(&self.lacking())
+        (1..=self.waiting()).contains(&self.lacking())
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.keepers.iter().filter(|it| it.waiting).count()
     }
 
     /// Those of the first `ranks` keepers whose proofs count.

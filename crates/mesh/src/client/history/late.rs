@@ -78,7 +78,8 @@ impl Late {
         reach: Duration,
     ) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let can_tell = |keeper: &NodeId, (key, listed): (&Key, &Vec<(NodeId, Stamp)>)| {
-            let reach = if self.vouched.contains_key(key) { reach.max(FAR) } else { reach };
+            let is_likely = self.vouched.contains_key(key) || self.claimed.contains(key);
+            let reach = if is_likely { reach.max(FAR) } else { reach };
             // One keeper's word is of use only beside the cursor's.
             let listing = listed.iter().filter(|it| marks.get(it.0).is_some()).count();
             (listing + 1 < marks.len() || !lone.is_empty() || self.claimed.contains(key))

@@ -1,12 +1,15 @@
 //! What a forward cursor gives twice.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::{Instant, Map, MessageId, Set};
-use mesh::{Cursor, Start};
-use sim::{Node, World};
+use base::{Instant, Map, MessageId, Now, Set};
+use checker::adversary::{Filter, Pass, filter};
+use mesh::{Core, Cursor, Input, Start};
+use sim::{Node, Settings, World};
 
-use super::{five, keepers};
+use super::{five, keepers, start_all};
 use crate::{SECOND, ids, lossy, topic};
 
 struct Poller {
@@ -74,4 +77,46 @@ fn a_cursor_repeats_no_old_message_when_a_keeper_returns_after_minutes() {
         let old = poller.repeats.iter().filter(|age| **age >= 60 * SECOND).count();
         assert_eq!(old, 0, "repeats of messages over a minute old, in seed {seed}");
     }
+}
+
+/// Once it is set, the log's answers wait for an input that comes a fifth of a second later.
+struct SlowLog(Arc<AtomicBool>, Vec<(Instant, Input)>);
+
+impl Filter for SlowLog {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        self.1.extract_if(.., |it| it.0 <= now.instant).for_each(|it| pass.inward(it.1));
+        match input {
+            Input::Answered { .. } if self.0.load(Relaxed) => {
+                self.1.push((now.instant + SECOND / 5, input))
+            }
+            _ => pass.inward(input),
+        }
+    }
+}
+
+/// Only the keepers that have reported to the stream can say that it has had its last messages.
+#[test]
+fn a_streams_cursor_repeats_nothing_though_one_keeper_is_dead_and_another_is_slow() {
+    let mut repeats = Vec::new();
+    for (seed, (dead, slow)) in
+        (0..).zip((0..3).flat_map(|it| (1..5).map(move |by| (it, (it + by) % 5))))
+    {
+        let mut world = World::new(Settings { seed, stores: 5, relays: 2, ..Settings::default() });
+        let (keepers, relays, is_slow) = (keepers(&world), world.relays(), Arc::default());
+        let shared = Arc::clone(&is_slow);
+        let log = move || SlowLog(Arc::clone(&shared), Vec::new());
+        let build = move |it, now| filter(Box::new(Core::new(it, now)), log());
+        world.set_build(keepers[slow], Arc::new(build));
+        start_all(&mut world);
+        let stream = world.subscribe(relays[0], &topic(0), None).unwrap();
+        for second in 0..34 {
+            (second == 22).then(|| world.power_cut(keepers[dead]));
+            world.send(relays[1], &topic(0), b"chat");
+            world.run_for(SECOND);
+        }
+        is_slow.store(true, Relaxed);
+        let after = Start::After(world.events(stream).pop().unwrap().cursor);
+        repeats.push(world.page(relays[1], &topic(0), after, 50).unwrap().messages.len());
+    }
+    assert_eq!(repeats, [0; 12]);
 }
