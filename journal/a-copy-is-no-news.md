@@ -32,5 +32,16 @@ A paused keeper stored the requests that had waited in its socket, which looked 
 
 - Every keeper that could vouch is away, or does not answer twice.
 - A relay holds a request for over 5 s. On the keeper's disk that is a retry, which must be given.
-- A dead home returns empty. The two others then give its last 10 s new arrivals, in the way that those first came (`…a_home_that_returns_empty`, expected to fail).
-  Marking them as copies would not do alone, since a keeper tells only its latest arrival, and none could vouch. This may also be why cursors repeat so much after emptied disks (K40).
+
+## A home that returns empty
+
+The two other holders then *echo* its last 10 s: they give those messages new arrivals, in the way that they first came. A new stream took those for retries, and so did a shared one for all who had joined since.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| echoes arrive as copies | A keeper tells only its latest arrival, so none could vouch. And a reader of 0.4.0 would miss a retry behind one. |
+| a new kind of row in the log | Not needed: an echo has since got [a mark](a-cursor-speaks-for-one-try.md), and the log keeps every arrival. |
+| leave every echo out | It may hide an acknowledged retry (`…a_retry_that_has_since_been_echoed`). |
+| **an echo is doubtful, and a keeper that is asked also tells the arrival before it** | Chosen. The echo stands for that arrival if the stream began later or has had that try. Otherwise it counts as a publish, as it does from a keeper of 0.4.0. |
+
+**Cost.** A byte in each answer. A stream that meets echoes reads history once. A cursor that is no stream's still repeats them.

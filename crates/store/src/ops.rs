@@ -205,7 +205,9 @@ pub enum Query {
     Keys(Scan),
     /// The latest arrival of each of `keys` that is held. Answered by [`Answer::Arrivals`].
     Locate { topic: TopicId, keys: Vec<Key> },
-    /// The same for any topics, in the order given. Answered by [`Answer::Entries`].
+    /// The same without [echoes](is_echo).
+    Unechoed { topic: TopicId, keys: Vec<Key> },
+    /// Like [`Query::Locate`] for any topics, in the order given. Answered by [`Answer::Entries`].
     Held(Vec<Entry>),
     /// Those of `entries` that are held, in the order given, stopping before `max_bytes` is
     /// passed. Answered by [`Answer::Records`].

@@ -25,6 +25,11 @@ pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<A
             let found = find_all(reader, keys.iter().map(|&key| Entry { topic, key }))?;
             Answer::Arrivals { arrivals: arrivals(&found), more: false }
         }
+        Query::Unechoed { topic, ref keys } => {
+            let found = find_all(reader, keys.iter().map(|&key| Entry { topic, key }))?;
+            let arrivals = found.iter().filter_map(|it| Some((it.row.key(), it.unechoed?)));
+            Answer::Arrivals { arrivals: arrivals.collect(), more: false }
+        }
         Query::Held(ref entries) => {
             let found = find_all(reader, entries.iter().copied())?;
             Answer::Entries { entries: listed(&found), more: false }
@@ -225,7 +230,9 @@ fn late_in(
             for &row in rows {
                 let arrivals = Period { first: row.arrived(), last: row.arrived() };
                 let it = match row.has_record() {
-                    true => Some(Held { segment: segment.facts.number, row, arrivals }),
+                    true => {
+                        Some(Held { segment: segment.facts.number, row, arrivals, unechoed: None })
+                    }
                     false => whole.map(|held| Held { arrivals, ..held }),
                 };
                 held.extend(it.map(|_| row.key()));

@@ -11,7 +11,7 @@ use crate::disk::is_device_error;
 use crate::index::Blocks;
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
-use crate::{Direction, Disk, Entry, FileName, Stored, frame};
+use crate::{Direction, Disk, Entry, FileName, Stored, frame, is_echo};
 
 /// Frames this close together are read in one call: copying the gap costs less than a second one.
 const MAX_GAP: usize = 1024;
@@ -28,6 +28,8 @@ pub struct Held {
     /// the last written.
     pub row: Row,
     pub arrivals: Period,
+    /// The last of those that is no [echo](is_echo), if it was looked for.
+    pub unechoed: Option<Stamp>,
 }
 
 impl Held {
@@ -41,11 +43,13 @@ impl Held {
 struct Sightings {
     record: Option<(u64, Row)>,
     arrivals: Period,
+    unechoed: Option<Stamp>,
 }
 
 impl Sightings {
     fn add(&mut self, segment: &Segment, row: &Row) {
         self.arrivals.add(row.arrived());
+        self.unechoed = self.unechoed.max(Some(row.arrived()).filter(|it| !is_echo(*it)));
         let rank = |(segment, row): (u64, Row)| (row.stored_at(), segment, row.offset());
         let sighting = (segment.facts.number, *row);
         if row.has_record() && self.record.map(rank) < Some(rank(sighting)) {
@@ -55,7 +59,8 @@ impl Sightings {
 
     /// Later arrivals count for nothing while the record itself is lost.
     fn held(self) -> Option<Held> {
-        self.record.map(|(segment, row)| Held { segment, row, arrivals: self.arrivals })
+        let Self { record, arrivals, unechoed } = self;
+        record.map(|(segment, row)| Held { segment, row, arrivals, unechoed })
     }
 }
 

@@ -162,7 +162,7 @@ impl Store {
     pub fn query_cached(&self, query: &Query) -> Option<Answer> {
         let count = match query {
             Query::Page(scan) | Query::Keys(scan) => scan.limit,
-            Query::Locate { keys, .. } => keys.len(),
+            Query::Locate { keys, .. } | Query::Unechoed { keys, .. } => keys.len(),
             Query::Fetch { entries, .. } | Query::Held(entries) => entries.len(),
             Query::Summary { .. }
             | Query::List { .. }

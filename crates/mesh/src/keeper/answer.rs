@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{COPIES, Identity, Key, NodeId, Refusal, Span, Stamp, TopicId, codec};
 use replica::Access;
-use store::{Answer, Direction, Entry, Expired, Query, Scan, Stored};
+use store::{Answer, Direction, Entry, Expired, Query, Scan, Stored, is_echo};
 
 use super::Duty;
 use crate::transfer::is_within_limits;
@@ -70,6 +70,14 @@ pub struct Answering {
     supplement: Option<Supplement>,
     /// Those records are what the log is asked for.
     is_supplementing: bool,
+    locating: Option<Locating>,
+}
+
+/// What the log is asked about the messages that a reader wants dated.
+#[derive(Clone, Copy)]
+enum Locating {
+    Latest(TopicId),
+    Unechoed,
 }
 
 /// The records that go with a list of keys, unless the reader has them. They spare it a second round.
@@ -180,13 +188,16 @@ impl Answering {
             known: None,
             horizon: Some(at.horizon).filter(|it| *it < until),
             detail: None,
+            unechoed: Vec::new(),
         };
         let supplement = Supplement::of(me, &duty, read, at.clock);
         let query = match query_for(me, read, until, at.foreign)? {
             Query::Page(scan) if supplement.is_some() => Query::Keys(scan),
             query => query,
         };
-        let hidden = if let Question::Locate(_) = read.question { at.foreign } else { Stamp(0) };
+        let locating =
+            matches!(read.question, Question::Locate(_)).then_some(Locating::Latest(read.topic));
+        let hidden = if locating.is_some() { at.foreign } else { Stamp(0) };
         let have = read.have.clone();
         let place = Span { first: read.topic.prefix(), last: read.topic.prefix() };
         let unnoted =
@@ -204,6 +215,7 @@ impl Answering {
                 foreign: at.foreign,
                 supplement,
                 is_supplementing: false,
+                locating,
             },
             query,
         ))
@@ -219,6 +231,12 @@ impl Answering {
             self.is_supplementing = true;
             let max_bytes = it.max_body.saturating_sub(codec::encoded_len(&self.finding));
             return Some(Query::Fetch { entries, max_bytes });
+        }
+        if let Some(Locating::Latest(topic)) = self.locating {
+            self.locating = Some(Locating::Unechoed);
+            let echoed = self.finding.late.iter().filter(|it| is_echo(it.1));
+            let keys: Vec<_> = echoed.map(|it| it.0).collect();
+            return (!keys.is_empty()).then_some(Query::Unechoed { topic, keys });
         }
         self.unnoted.take().map(Query::Expired)
     }
@@ -274,6 +292,12 @@ impl Answering {
                     records.extend(sent.then_some(record));
                 }
                 more
+            }
+            Answer::Arrivals { mut arrivals, .. }
+                if matches!(self.locating, Some(Locating::Unechoed)) =>
+            {
+                arrivals.retain(|it| it.1 >= self.hidden);
+                return self.finding.unechoed = arrivals;
             }
             Answer::Arrivals { arrivals, more } => {
                 let shown = arrivals.into_iter().filter(|(_, arrived)| *arrived >= self.hidden);

@@ -143,6 +143,9 @@ pub struct Finding {
     /// The reader's marks are from stores that were not the topic's group at that time.
     #[serde(default)]
     pub disowns_marks: bool,
+    /// For those that were located by an [echo](store::is_echo): the last arrival that is none.
+    #[serde(default)]
+    pub unechoed: Vec<(Key, Stamp)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -239,6 +242,7 @@ impl Finding {
             known: None,
             horizon: None,
             detail: None,
+            unechoed: Vec::new(),
         }
     }
 }

@@ -100,6 +100,15 @@ impl Model {
                 let arrivals = found.iter().map(|it| (it.record.key(), it.arrived)).collect();
                 Answer::Arrivals { arrivals, more: false }
             }
+            Query::Unechoed { topic, keys } => {
+                let found = self.fetch(keys.iter().map(|&key| Entry { topic: *topic, key }));
+                let last = |key| {
+                    let frames = &self.messages[&Entry { topic: *topic, key }].frames;
+                    Some((key, frames.iter().map(|it| it.arrived).rfind(|it| !is_echo(*it))?))
+                };
+                let arrivals = found.iter().filter_map(|it| last(it.record.key())).collect();
+                Answer::Arrivals { arrivals, more: false }
+            }
             Query::Fetch { entries, max_bytes } => {
                 let (records, more) =
                     cut(self.fetch(entries.iter().copied()), usize::MAX, *max_bytes);

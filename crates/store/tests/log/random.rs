@@ -222,6 +222,9 @@ impl Run {
             0 => Query::Page(scan),
             1 => Query::Keys(Scan { had: had.filter(|_| self.rng.bool()), ..scan }),
             2 => Query::Page(Scan { had, ..scan }),
+            3 if limit % 2 == 0 => {
+                Query::Unechoed { topic, keys: entries.iter().map(|entry| entry.key).collect() }
+            }
             3 => Query::Locate { topic, keys: entries.iter().map(|entry| entry.key).collect() },
             4 if limit == 0 => Query::Held(entries),
             4 => Query::Fetch { entries, max_bytes },

@@ -446,7 +446,7 @@ impl History {
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Dated(round, late, doubtful)), _) => {
-                paging.take_dated((round, late, doubtful), &findings)
+                paging.take_dated((round, late, doubtful), &findings, given)
             }
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
             // The group has grown since the keepers were chosen.

@@ -277,11 +277,13 @@ impl Paging {
         &mut self,
         (mut round, mut late, doubtful): (Round, Late, Doubtful),
         findings: &[(NodeId, Finding)],
+        given: impl Fn(Key, Stamp) -> Memory,
     ) -> Step {
         if findings.len() < doubtful.scanned && self.rounds < DATING_ROUNDS {
             return Step::Scan;
         }
-        let old = doubtful.into_old(&self.from.marks, findings);
+        let had = |key, published| given(key, published) == Memory::Had;
+        let old = doubtful.into_old((&self.from.marks, had), findings);
         round.merged.entries.retain(|entry| !old.contains(&entry.0));
         late.leave_out(&old);
         self.take_located(round, late, &[])

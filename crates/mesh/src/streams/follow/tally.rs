@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Set, Stamp};
 use membership::Group;
-use store::REARRIVAL;
+use store::{REARRIVAL, is_echo};
 
 use super::suspicion::Lack;
 use crate::api::{Event, Reply};
@@ -136,11 +136,15 @@ impl Tally {
         if !doubtful.is_empty() {
             listed(true).for_each(|print| _ = doubtful.swap_remove(&print));
         }
+        let all = batch.reports.iter().flat_map(|report| &report.arrivals);
+        let echoed: Set<_> = all.filter(|it| is_echo(it.0)).map(|it| it.1).collect();
         for print in doubtful {
             let Some(Message { key, .. }) = batch.messages[&print] else { continue };
-            if self.given.has(key) {
+            let is_given = self.given.has(key);
+            // An echo may hide a retry, which is owed to those who have joined since.
+            if is_given && !echoed.contains(&print) {
                 screened.to_mut().messages[&print] = None;
-            } else if outset.is_some_and(|it| key <= it.through) {
+            } else if is_given || outset.is_some_and(|it| key <= it.through) {
                 screened.to_mut().messages.shift_remove(&print);
             }
         }

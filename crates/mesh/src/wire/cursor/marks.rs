@@ -12,7 +12,7 @@ use store::Had;
 use super::{LOOK_BACK, SECOND};
 
 /// The start of a keeper's id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Name([u8; 4]);
 
 impl From<&NodeId> for Name {

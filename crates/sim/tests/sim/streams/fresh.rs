@@ -178,12 +178,37 @@ fn a_fresh_stream_does_not_give_what_waited_in_the_socket_of_a_paused_home() {
     assert_nothing_old_after_a_return(World::pause, World::resume);
 }
 
-/// Only two can show those, so both give them new arrivals, which look just like a retry's.
+/// Only two can show those, so both echo them.
 #[test]
-#[should_panic(expected = "old messages")]
 fn a_fresh_stream_does_not_give_the_last_messages_of_a_home_that_returns_empty() {
     assert_nothing_old_after_a_return(World::kill, |world, home| {
         world.swap_disk(home, Disk::default());
         world.start(home);
     });
+}
+
+#[test]
+fn a_fresh_stream_that_was_cut_off_gives_a_retry_that_has_since_been_echoed() {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader, home) = (world.relays()[0], world.relays()[1], keepers(&world)[0]);
+    let record = world.seal(writer, world.now(), &topic(0), b"twice");
+    let publish = |world: &mut World| {
+        let call = world.command(writer, Command::Publish(record.clone()));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    };
+    publish(&mut world);
+    chat(&mut world, &[writer], 30);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let cut = world.partition(&[reader], Blocks::Both);
+    world.run_for(10 * SECOND);
+    publish(&mut world);
+    world.kill(home);
+    world.run_for(20 * SECOND);
+    world.swap_disk(home, Disk::default());
+    world.start(home);
+    world.run_for(60 * SECOND);
+    world.heal(cut);
+    world.run_for(40 * SECOND);
+    let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
+    assert_eq!(given, [record.key()]);
 }

@@ -66,11 +66,26 @@ fn a_shared_stream_takes_no_copy_for_a_retry() {
         chat(&mut world, &[writer], 40);
         world.start(keepers[rank]);
         world.run_for(40 * SECOND);
-        let is_old = |reply: &Reply| match reply {
-            Reply::Again { since, .. } => *since > 0,
-            _ => false,
-        };
-        let repeats = world.replies().iter().filter(|it| is_old(&it.reply)).count();
-        assert_eq!(repeats, 0, "home {rank}, {away_s} s");
+        assert_eq!(old_repeats(&mut world), 0, "home {rank}, {away_s} s");
+    }
+}
+
+fn old_repeats(world: &mut World) -> usize {
+    world.replies().iter().filter(|it| matches!(it.reply, Reply::Again { since: 1.., .. })).count()
+}
+
+#[test]
+fn a_shared_stream_takes_no_echo_for_a_retry() {
+    for rank in 0..3 {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, home) = (world.relays()[0], world.relays()[1], keepers(&world)[rank]);
+        share(&mut world, reader);
+        chat(&mut world, &[writer], 20);
+        world.kill(home);
+        chat(&mut world, &[writer], 30);
+        world.swap_disk(home, sim::Disk::default());
+        world.start(home);
+        chat(&mut world, &[writer], 60);
+        assert_eq!(old_repeats(&mut world), 0, "home {rank}");
     }
 }
