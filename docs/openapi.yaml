@@ -310,6 +310,7 @@ paths:
                 room: { $ref: "#/components/schemas/Named" }
                 text: { type: string, description: "Up to 60,000 bytes." }
                 key: { type: string }
+                failovers: { $ref: "#/components/schemas/Failovers" }
                 reply_to: { $ref: "#/components/schemas/Named" }
       responses:
         "200": { $ref: "#/components/responses/RoomMessage" }
@@ -360,6 +361,7 @@ paths:
                 preview: { type: string, description: The receipt of a JPEG. }
                 text: { type: string, description: "Up to 40,000 bytes." }
                 key: { type: string }
+                failovers: { $ref: "#/components/schemas/Failovers" }
                 reply_to: { $ref: "#/components/schemas/Named" }
       responses:
         "200": { $ref: "#/components/responses/RoomMessage" }
@@ -573,6 +575,7 @@ paths:
               additionalProperties: false
               properties:
                 after: { $ref: "#/components/schemas/Count" }
+                resume: { $ref: "#/components/schemas/Resume" }
                 wait: { type: boolean, description: "Wait up to 8 s for something new." }
       responses:
         "200":
@@ -1083,7 +1086,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatSignUp
-      summary: Make a user by such a code.
+      summary: Make a user by such a code. The code of a reset gives her a new token, and needs no name.
       security: []
       requestBody:
         required: true
@@ -1092,7 +1095,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [code, name]
+              required: [code]
               properties:
                 code: { type: string }
                 name: { $ref: "#/components/schemas/Name" }
@@ -1523,6 +1526,8 @@ components:
 
   schemas:
     NodeId: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Failovers: { type: integer, minimum: 0, maximum: 16, description: How often this keyed message has moved on to a sibling. }
+    Resume: { type: [integer, "null"], description: "Takes the cursor's place on a sibling. Keep the latest that is not null." }
     Siblings:
       type: array
       items:
@@ -1765,6 +1770,7 @@ components:
         device: { oneOf: [{ $ref: "#/components/schemas/Device" }, { type: "null" }] }
         is_admin: { type: boolean }
         catching_up: { type: boolean, description: "Rooms may be missing for now." }
+        resume: { $ref: "#/components/schemas/Resume" }
         cursor: { $ref: "#/components/schemas/Count" }
 
     Room:
@@ -1927,6 +1933,7 @@ components:
       additionalProperties: false
       required: [messages, edited, reactions, deleted, unread, rooms, me, rebuilt, cursor, more]
       properties:
+        resume: { $ref: "#/components/schemas/Resume" }
         messages: { type: array, items: { $ref: "#/components/schemas/RoomMessage" } }
         edited: { type: array, items: { $ref: "#/components/schemas/RoomMessage" } }
         reactions: { type: array, items: { $ref: "#/components/schemas/Reacted" } }

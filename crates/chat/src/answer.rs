@@ -27,6 +27,8 @@ pub struct Me {
     pub catching_up: bool,
     /// For `updates`.
     pub cursor: Number,
+    /// The same on a sibling.
+    pub resume: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -160,6 +162,8 @@ pub struct Updates {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfinished: Option<Unfinished>,
     pub cursor: Number,
+    /// In its place on a sibling. `None` while the node is behind, and if it has none.
+    pub resume: Option<u64>,
     pub more: bool,
 }
 

@@ -5,7 +5,7 @@ use rooms::file::{File, MAX_CAPTION, MAX_FILE_NAME, MAX_PIECE, MAX_PIECES, MAX_S
 use rooms::record::Content;
 use rooms::{AccountId, Action, RecordId};
 
-use crate::call::Attachment;
+use crate::call::{Attachment, send_key};
 
 pub fn too_large() -> Refusal {
     let megabytes = MAX_SIZE / 1_000_000;
@@ -31,7 +31,8 @@ impl Attachment {
             pieces: self.pieces.iter().map(parse).collect::<Result<_, _>>()?,
             preview: self.preview.as_ref().map(parse).transpose()?,
         });
-        let (text, key) = (self.text.clone().unwrap_or_default(), self.key.clone().map(Vec::from));
+        let (text, key) =
+            (self.text.clone().unwrap_or_default(), send_key(self.key.clone(), self.failovers)?);
         check_name(&file.name)?;
         if !file.is_small_enough() {
             Err(too_large())

@@ -52,6 +52,10 @@ pub enum Call {
         /// A retry with the same key and text is the same message.
         #[arg(long)]
         key: Option<String>,
+        /// How often it has moved on to a sibling.
+        #[arg(skip)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        failovers: Option<u8>,
         /// The message that it answers.
         #[arg(long, value_name = "MESSAGE")]
         reply_to: Option<String>,
@@ -97,6 +101,10 @@ pub enum Call {
     Updates {
         #[arg(long)]
         after: Option<Number>,
+        /// In place of a cursor of a sibling's.
+        #[arg(skip)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        resume: Option<u64>,
         /// Waits up to 8 s for something new.
         #[arg(long)]
         #[serde(default)]
@@ -216,7 +224,13 @@ pub enum Call {
     /// Ends all such codes. For the admin.
     CloseSignUps {},
     /// Makes a user by such a code, and shows its token once. It needs no token.
-    SignUp { code: String, name: String },
+    SignUp {
+        code: String,
+        /// A code from `user reset` needs none.
+        #[serde(default)]
+        #[arg(default_value = "", hide_default_value = true)]
+        name: String,
+    },
     /// Exports the accounts that a revoked user had, or that an import replaced. For the admin.
     Recover { user: String },
     /// For a protocol's own needs: a message's position, though it may have been deleted.
@@ -321,6 +335,8 @@ pub struct Attachment {
     pub text: Option<String>,
     pub key: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub failovers: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<String>,
 }
 
@@ -334,6 +350,17 @@ impl PageQuery {
 /// Reads a word as JSON would name it.
 fn word<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
     serde_json::from_value(text.into())
+}
+
+pub fn send_key(
+    key: Option<String>,
+    failovers: Option<u8>,
+) -> Result<Option<rooms::SendKey>, Refusal> {
+    let (failovers, most) = (failovers.unwrap_or(0), rooms::MAX_FAILOVERS);
+    if failovers > most || (failovers > 0 && key.is_none()) {
+        return Err(client::invalid(format!("failovers needs a key, and is at most {most}")));
+    }
+    Ok(key.map(|it| rooms::SendKey { bytes: it.into(), failovers }))
 }
 
 impl Call {

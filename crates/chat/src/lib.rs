@@ -17,9 +17,10 @@
 //! | `edits` | the renewal of edits that their messages would outlive |
 //! | `view/` | what one account is shown |
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
-//! | `model` | the driver and the next three, which the parts above are lent |
+//! | `model` | the driver and the next four, which the parts above are lent |
 //! | `accounts/` | which account each user has |
 //! | `messages` | the rooms' messages |
+//! | `notes` | what siblings tell each other of marks and notifications |
 //! | `uplink/` | the driver's publishes, reads and streams, and who pays for them |
 //! | `call`, [`answer`], `words`, `failure`, `reply` | what users ask, and what they are told |
 //! | `asker`, `attempt`, `attachment`, `names` | who asks, and parts of calls |
@@ -42,6 +43,7 @@ pub mod lines;
 mod messages;
 mod model;
 mod names;
+mod notes;
 mod notifications;
 mod reply;
 mod search;

@@ -16,6 +16,7 @@ use crate::accounts::registry::{self, Registry};
 use crate::accounts::{Accounts, Locals};
 use crate::host::{Driver, Host};
 use crate::messages::Messages;
+use crate::notes::Notes;
 use crate::uplink::{Uplink, network};
 
 #[derive(Clone)]
@@ -40,6 +41,7 @@ pub struct Model {
     pub driver: Driver,
     pub accounts: Accounts,
     pub messages: Messages,
+    pub notes: Notes,
     pub uplink: Uplink,
     /// How many the driver has been given.
     requests: u64,
@@ -61,15 +63,21 @@ impl Model {
         damaged.into_iter().for_each(|room| timeline.set_aside(room));
         let (is_copied, is_sound) = (Driver::is_irreplaceable, Driver::is_sound);
         let copy = RecordCopy::new(&files.record_copy, &files.timeline, clock, is_copied, is_sound);
-        let driver = open_driver(&*host, network(host.id(), membership), &registry, &mut timeline)?;
+        let mut driver =
+            open_driver(&*host, network(host.id(), membership), &registry, &mut timeline)?;
+        let notes = Notes::open(host.clone(), &timeline.database, &mut driver)?;
         let accounts = Accounts::open(host.clone(), registry, locals, &driver)?;
         let messages = Messages::open(timeline, copy, &driver, accounts.ids(), started)?;
+        if notes.has_siblings() {
+            watch_recent(&mut driver, &accounts, &messages.timeline, started)?;
+        }
         Ok(Self {
             uplink: Uplink::new(host.clone()),
             host,
             driver,
             accounts,
             messages,
+            notes,
             requests: 0,
         })
     }
@@ -95,6 +103,25 @@ impl Model {
         self.accounts.registry.0.commit()?;
         self.messages.commit()
     }
+}
+
+/// A twin of one of the last messages may yet come through a sibling.
+fn watch_recent(
+    driver: &mut Driver,
+    accounts: &Accounts,
+    timeline: &Timeline,
+    now: base::Stamp,
+) -> Result<()> {
+    let rooms =
+        accounts.ids().filter_map(|it| driver.account(it)).flat_map(|it| it.rooms.keys().copied());
+    for room in &BTreeSet::from_iter(rooms) - &timeline.damaged {
+        for (row, author) in timeline.published_since(room, now - rooms::WATCH)? {
+            if driver.account(author).is_some() {
+                driver.watch(room, &timeline.row(room, row)?.message);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Afterwards the driver and the timeline have set the same rooms aside.

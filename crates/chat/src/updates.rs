@@ -1,9 +1,10 @@
 //! All that is new in an account's rooms after a cursor.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::Result;
+use base::Stamp;
 use chat_store::timeline::Kept;
 use client::{Code, Refusal};
 use rooms::record::Amendment;
@@ -24,36 +25,83 @@ const MAX_POSTS: usize = 500;
 /// The edits and reactions that an answer has told of. Each is told as it now stands, so once will do.
 type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
 
+/// How often the timeline's number is noted, and how many of those are kept.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_SAMPLES: usize = 8640;
+/// A node that was away got old messages late. One who resumes is spared those that are dated so much earlier.
+const SLOWEST_CLOCK: Duration = Duration::from_secs(600);
+/// So many of an account's clients can be resuming page by page.
+const MAX_RESUMING: usize = 32;
+
+#[derive(Clone, Copy)]
+pub enum Start {
+    After(Number),
+    /// A sibling has given the client all that was acknowledged by then.
+    Resume(Stamp),
+}
+
 #[derive(Default)]
 pub struct News {
+    samples: VecDeque<(Stamp, Number)>,
+    /// The cursors that have been given to clients that resume, each with its time.
+    resuming: HashMap<AccountId, VecDeque<(Number, Stamp)>>,
     /// The numbers up to which accounts' answers may repeat what a lost file had told.
     repeats: HashMap<AccountId, Number>,
 }
 
 impl News {
+    pub fn note_time(&mut self, now: Stamp, number: Number) {
+        if self.samples.back().is_none_or(|it| now - it.0 >= SAMPLE_INTERVAL) {
+            self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLES));
+            self.samples.push_back((now, number));
+        }
+    }
+
+    /// A cursor before all that the node has learnt of these rooms since that time, in this run or an earlier one.
+    fn cursor_at(&self, view: View, rooms: &[RoomId], time: Stamp) -> Result<Number> {
+        let sample = self.samples.iter().rfind(|it| it.0 <= time);
+        let mut cursor = sample.map_or(view.timeline.first, |it| it.1);
+        for room in rooms {
+            cursor = view
+                .timeline
+                .first_number_since(*room, time)?
+                .map_or(cursor, |it| cursor.min(it - 1));
+        }
+        Ok(cursor)
+    }
+
     pub fn updates(
         &mut self,
         model: &mut Model,
         counts: &mut Counts,
         asker: &Asker,
-        after: Option<Number>,
+        start: Option<Start>,
         live: Option<(&Login, Option<Unfinished>)>,
     ) -> Result<Updates, Failure> {
         let (login, unfinished) = (live.map(|it| it.0), live.and_then(|it| it.1));
         asker.may_read()?;
         let view = View::new(model, asker);
         // The cursor would pass the messages of a room that is missing from the list.
-        if let (Some(_), Err(refusal)) = (after, view.check_caught_up()) {
+        if let (Some(_), Err(refusal)) = (start, view.check_caught_up()) {
             return Err(Failure::Missing(Request::RefreshBackup.into(), refusal));
         }
         let rooms: Vec<_> = view.open_rooms().collect();
         let last = view.timeline.number();
-        let mut after = after.unwrap_or(last);
-        let rebuilt = after != Number::ZERO && !view.timeline.has_given(after)?;
+        let is_resume = matches!(start, Some(Start::Resume(_)));
+        let (mut after, resumes) = match start.unwrap_or(Start::After(last)) {
+            Start::Resume(time) => (self.cursor_at(view, &rooms, time)?, Some(time)),
+            Start::After(after) => {
+                let mut known = self.resuming.get(&asker.account).into_iter().flatten();
+                (after, known.find(|it| it.0 == after).map(|it| it.1))
+            }
+        };
+        let rebuilt = is_resume || after != Number::ZERO && !view.timeline.has_given(after)?;
         if rebuilt || after == Number::ZERO {
             check_rebuilt(view)?;
         }
-        if !view.timeline.may_have_given(after)? {
+        if is_resume {
+            // Its client has what came before.
+        } else if !view.timeline.may_have_given(after)? {
             // A cursor of a lost file says nothing of what its client has.
             let is_own =
                 |found, room: &_| anyhow::Ok(found || view.timeline.has_number(*room, after)?);
@@ -65,7 +113,8 @@ impl News {
         }
         model.messages.timeline.pass_all_but(&rooms, asker.account, after)?;
         let view = View::new(model, asker);
-        let is_new = |number: Option<Number>| number.unwrap_or(view.timeline.first) > after;
+        let is_new =
+            |number: Option<Number>| is_resume || number.unwrap_or(view.timeline.first) > after;
         let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };
         updates.rooms.extend(view.rooms().filter(|room| is_new(view.messages.room_change(*room))));
         let is_account_new = is_new(view.messages.account_change(asker.account));
@@ -86,6 +135,11 @@ impl News {
                 updates.left_out.extend(is_unread.then_some(room));
                 continue;
             }
+            if kept.is_shown
+                && resumes.is_some_and(|it| kept.message.published < it - SLOWEST_CLOCK)
+            {
+                continue;
+            }
             let joined = view.account().rooms[&room].at;
             let arrival = view.timeline.arrival(room, asker.account, joined);
             updates.rebuilt |=
@@ -104,6 +158,14 @@ impl News {
         }
         asker.charge(bytes);
         updates.more = updates.cursor < last;
+        if let Some(time) = resumes.filter(|_| updates.more) {
+            let resuming = self.resuming.entry(asker.account).or_default();
+            resuming.truncate(MAX_RESUMING);
+            resuming.push_front((updates.cursor, time));
+        }
+        let is_live =
+            |room: &RoomId| view.driver.is_following(*room) && view.uplink.hold_up(*room).is_none();
+        updates.resume = view.resume().filter(|_| !updates.more && rooms.iter().all(is_live));
         if rebuilt && updates.more {
             self.repeats.insert(asker.account, last);
         }

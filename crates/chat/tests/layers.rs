@@ -8,7 +8,7 @@ const LAYERS: &[&[&str]] = &[
     &["host", "shares", "tables", "asker", "attempt", "names", "failure", "lines", "wrapping"],
     &["call", "answer"],
     &["words", "reply", "attachment"],
-    &["accounts", "messages", "uplink"],
+    &["accounts", "messages", "notes", "uplink"],
     &["model", "damage"],
     &["view"],
     &["unread", "search", "notifications", "edits"],

@@ -84,6 +84,11 @@ impl Account {
         Entry { version: now.0.max(self.version(fact.subject()).number.saturating_add(1)), fact }
     }
 
+    /// By the clock of the node that did it.
+    pub(crate) fn renamed_at(&self) -> Stamp {
+        Stamp(self.version(Subject::Name).number)
+    }
+
     /// An entry that every other outranks, if the account knows of none.
     pub(crate) fn first_entry(&self, fact: Fact) -> Option<Entry> {
         (self.version(fact.subject()).number == 0).then_some(Entry { version: 1, fact })

@@ -40,8 +40,8 @@ pub mod text;
 pub use account::{Account, Joined, Level, MAX_POSITION, Mark};
 pub use address::{Address, Kind, Link};
 pub use driver::{
-    Action, Blocked, Done, Driver, Entered, Extent, FRESH, Output, Page, Request, Saved, Standing,
-    Subject, Ticket,
+    Action, Blocked, Done, Driver, Entered, Extent, FRESH, Output, Page, Request, Saved, SendKey,
+    Standing, Subject, Ticket, WATCH,
 };
 pub use error::Error;
 pub use former_names::FormerNames;
@@ -57,6 +57,8 @@ pub const MAX_MEMBERS: usize = 1000;
 pub const MAX_KEYS: usize = 4096;
 /// The most rooms of one account.
 pub const MAX_ROOMS: usize = 1000;
+/// How often one message may move on to a sibling.
+pub const MAX_FAILOVERS: u8 = 16;
 /// The most bytes of a message's text. The rest of a payload is for its signature and its sender.
 pub const MAX_TEXT: usize = 60_000;
 /// The most characters in the name of an account or of a room.

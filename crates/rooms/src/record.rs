@@ -340,6 +340,23 @@ impl Body for Post {
     }
 }
 
+/// A message that its author has another node publish again, under the same id.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Repeat {
+    pub origin: NodeId,
+    pub post: Bytes,
+}
+
+impl Body for Repeat {
+    const PURPOSE: &str = "ledgerpost 3 repeated message";
+    /// With the node that repeats it.
+    type Context = (RoomId, NodeId);
+
+    fn is_within_limits(&self) -> bool {
+        true
+    }
+}
+
 /// What comes to an inbox. One to a direct room is a request for direct messages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invitation {

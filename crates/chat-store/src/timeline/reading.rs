@@ -118,7 +118,24 @@ impl Timeline {
         self.rows(room).all(sql, range, |row| Ok((Number(number(row, 0)?), row.get(1)?)))
     }
 
-    /// The same for several rooms, and the number up to which that is all.
+    /// The [rows](Self::row) and the authors of the shown messages that were published at that time or later.
+    pub fn published_since(&self, room: RoomId, time: Stamp) -> Result<Vec<(i64, AccountId)>> {
+        let sql = "SELECT rowid, author FROM posts INDEXED BY by_publish WHERE room = ? AND published >= ?
+            AND target IS NULL AND (position IS NOT NULL OR shown = 0) AND shown = 1";
+        let values = (self.room(room).key, integer(time.0));
+        self.rows(room).all(sql, values, |row| Ok((row.get(0)?, AccountId(NodeId(row.get(1)?)))))
+    }
+
+    /// The least number of the messages that were published at that time or later.
+    pub fn first_number_since(&self, room: RoomId, time: Stamp) -> Result<Option<Number>> {
+        let sql =
+            "SELECT min(number) FROM posts INDEXED BY by_publish WHERE room = ? AND published >= ?
+            AND target IS NULL AND (position IS NOT NULL OR shown = 0) AND number > 0";
+        let values = (self.room(room).key, integer(time.0));
+        Ok(self.rows(room).one(sql, values, |row| unsigned(row, 0))?.flatten().map(Number))
+    }
+
+    /// The same as [`since`](Self::since) for several rooms, and the number up to which that is all.
     pub fn since_in(
         &self,
         rooms: &[RoomId],

@@ -133,9 +133,13 @@ impl Accounts {
             let doubt = self.host.users().progress().doubt.unwrap_or(users::Doubt::Unread);
             return Err(Refusal::from(doubt).into());
         }
-        let key = Identity::from_seed(self.host.random());
+        // A sibling may have made and used the same just now.
+        let (key, make): (_, fn(_, _) -> _) = match self.host.users().shared_key(user) {
+            Some(key) => (key, Account::of_key),
+            None => (Identity::from_seed(self.host.random()), Account::new),
+        };
         self.host.users().add_account(user, &key)?;
-        let account = driver.add_account(Account::new(key, user.name.clone()))?;
+        let account = driver.add_account(make(key, user.name.clone()))?;
         Ok(self.adopt(account, user).map(|()| account)?)
     }
 

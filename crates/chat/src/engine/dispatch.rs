@@ -114,6 +114,14 @@ impl Engine {
                 return Ok(());
             }
             Err(Failure::Missing(request, _)) if read.is_none() => (*request, Some(Read::Missing)),
+            // The account may have joined that room through a sibling just now.
+            Err(Failure::Refused(it))
+                if it.code == client::Code::NotFound
+                    && read.is_none()
+                    && self.model.notes.has_siblings() =>
+            {
+                (Request::RefreshBackup, Some(Read::Missing))
+            }
             Err(failure) => return self.answer(reply, Err(failure)),
         };
         // A public message leaves before the read that it takes could be refused.

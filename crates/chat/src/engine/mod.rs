@@ -154,6 +154,7 @@ impl Engine {
         }
         self.drain()?;
         self.work_a_round()?;
+        self.unread.follow_siblings(&mut self.model)?;
         self.commit()?;
         self.searches.start(&self.model, |room, time| {
             self.turns.has_work_from_before(&Party::Mail(Subject::Room(room)), time)
@@ -184,6 +185,7 @@ impl Engine {
     /// Takes in what the users' log has gained from elsewhere, once it is trusted.
     fn follow_log(&mut self) -> Result<()> {
         let (model, notifier) = (&mut self.model, &mut self.notifier);
+        model.notes.follow_siblings(&mut model.driver, model.accounts.ids());
         let is_first = !model.accounts.is_log_trusted();
         if !model.accounts.has_log_news() {
             return Ok(());
@@ -198,12 +200,16 @@ impl Engine {
     }
 
     fn tick(&mut self) -> Result<()> {
-        let Model { host, driver, accounts, messages, uplink, .. } = &mut self.model;
+        let Model { host, driver, accounts, messages, notes, uplink, .. } = &mut self.model;
         self.faults.lock().report(&accounts.registry, &messages.timeline);
         messages.tick(driver)?;
         self.faults.lock().lacks_copy = messages.lacks_copy();
         uplink.ask_for_membership();
         accounts.retire_orphans(driver)?;
+        if accounts.is_log_trusted() {
+            notes.tick(driver, &messages.timeline.database)?;
+        }
+        self.news.note_time(host.clock().wall(), messages.timeline.number());
         let sessions::Blocked { accounts, messages, origins: nodes, .. } =
             (*host.blocked()).clone();
         driver.set_blocked(rooms::Blocked { accounts, messages, nodes });

@@ -13,10 +13,11 @@ use users::{Device, User};
 use super::Engine;
 use crate::answer;
 use crate::asker::Asker;
-use crate::call::Call;
+use crate::call::{Call, send_key};
 use crate::failure::Failure;
 use crate::search::Plan;
 use crate::unread::Counts;
+use crate::updates::Start;
 use crate::view::View;
 
 const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -49,7 +50,7 @@ impl Engine {
         user: Option<Arc<User>>,
         call: &Call,
     ) -> Result<ControlFlow<Value, Asker>, Failure> {
-        user.iter().try_for_each(|user| user.check())?;
+        user.iter().try_for_each(|user| user.admit())?;
         self.follow_log()?;
         if let Some(value) = self.administer(user.as_deref(), call)? {
             return Ok(Break(value));
@@ -118,12 +119,15 @@ impl Engine {
                     )?,
                 );
             }
-            Call::Updates { after, .. } => {
+            Call::Updates { after: Some(_), resume: Some(_), .. } => {
+                return Err(invalid("give after or resume, not both").into());
+            }
+            Call::Updates { after, resume, .. } => {
                 return answer(json!(self.news.updates(
                     &mut self.model,
                     &mut self.unread.counts,
                     asker,
-                    after,
+                    after.map(Start::After).or(resume.map(|it| Start::Resume(base::Stamp(it)))),
                     None
                 )?));
             }
@@ -132,7 +136,7 @@ impl Engine {
                     &mut self.model,
                     &mut self.unread.counts,
                     asker,
-                    Some(after),
+                    Some(Start::After(after)),
                     Some((&login, unfinished))
                 )?));
             }
@@ -146,12 +150,16 @@ impl Engine {
             Call::Search(search) => return Ok(Step::Search(self.searches.plan(view, &search)?)),
             Call::MarkRead { room, message } => {
                 let room = view.find_room(&room)?;
-                return answer(json!(self.unread.mark_read(
-                    &mut self.model,
-                    asker,
-                    room,
-                    message.as_deref()
-                )?));
+                let mark = view.account().mark(room);
+                let is_pressing = self
+                    .notifier
+                    .may_be_due_elsewhere(view, room, || self.unread.counts.count(view, room))?;
+                let unread =
+                    self.unread.mark_read(&mut self.model, asker, room, message.as_deref())?;
+                if unread.read > mark {
+                    self.model.notes.tell_mark(me, room, is_pressing);
+                }
+                return answer(json!(unread));
             }
             Call::Locate { room, message } => {
                 return answer(json!(view.find_position(open(&room)?, &message)?));
@@ -200,15 +208,13 @@ impl Engine {
                 }
                 return in_room(&query.room, Action::CatchUp);
             }
-            Call::Send { room, text, key, reply_to: None } => {
-                return in_room(
-                    &room,
-                    Action::Send { content: Content::Text(text), key: key.map(Vec::from) },
-                );
-            }
-            Call::Send { room, text, key, reply_to: Some(to) } => {
-                let content = view.reply(open(&room)?, &to, text)?;
-                return in_room(&room, Action::Send { content, key: key.map(Vec::from) });
+            Call::Send { room, text, key, failovers, reply_to } => {
+                let key = send_key(key, failovers)?;
+                let content = match reply_to {
+                    Some(to) => view.reply(open(&room)?, &to, text)?,
+                    None => Content::Text(text),
+                };
+                return in_room(&room, Action::Send { content, key });
             }
             Call::Upload { room, .. } => return in_room(&room, Action::Typing),
             Call::SendFile(it) => {
@@ -256,6 +262,7 @@ impl Engine {
             Call::Decline { invitation: name } => {
                 let invitation = invitation(&name)?;
                 self.model.driver.decline(me, invitation)?;
+                self.model.notes.tell_declined(me, invitation);
             }
             Call::Ignore { who } => {
                 let whom = view.find_account(&who)?;

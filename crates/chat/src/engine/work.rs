@@ -89,6 +89,7 @@ impl Engine {
 
     fn on_reply(&mut self, number: u64, reply: mesh::Reply) {
         let model = &mut self.model;
+        let Some(reply) = model.notes.on_reply(&mut model.driver, number, reply) else { return };
         let readers = model.uplink.ticket(number).map(|it| model.readers(it)).unwrap_or_default();
         model.uplink.on_reply(&mut model.driver, number, &readers, reply);
     }

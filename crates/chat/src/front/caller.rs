@@ -51,15 +51,15 @@ impl Caller {
         let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
         self.memory = Some(memory.into());
         let Self { chat, user, .. } = &self;
-        user.check()?;
+        user.admit()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
         if let Some(attempt) = attempt {
             self.check_attempt(&call, attempt).await?;
         }
         let owner = user.clone();
         match call {
-            Call::Updates { after: Some(after), wait: true } => {
-                let call = |after| Call::Updates { after: Some(after), wait: false };
+            Call::Updates { after: Some(after), resume: None, wait: true } => {
+                let call = |after| Call::Updates { after: Some(after), resume: None, wait: false };
                 let news = tokio::time::timeout(LONG_POLL, self.await_updates(after, call)).await;
                 // A later cursor spares the next call what this one has looked through.
                 let none = || self.ask(call(after));
@@ -88,15 +88,23 @@ impl Caller {
             Call::AddDevice { .. } => {
                 let device = self.ask(call).await?;
                 let token = chat.with_users(move |users| users.add_device(&owner, device)).await?;
+                chat.service.users.share().await;
                 Ok(json!({ "token": token }))
             }
             Call::RevokeDevice { name } => {
-                chat.with_users(move |users| users.revoke_device(&owner, &name)).await?;
+                let news = chat.service.users.await_news().await;
+                news.and(chat.with_users(move |users| users.revoke_device(&owner, &name)).await)?;
                 chat.service.users.await_stored().await.map(|()| json!({}))
             }
             Call::CloseSignUps {} | Call::RemoveSubscription { .. } => {
-                let answer = self.ask(call).await?;
+                let news = chat.service.users.await_news().await;
+                let answer = news.and(self.ask(call).await)?;
                 chat.service.users.await_stored().await.map(|()| answer)
+            }
+            Call::SignUpLink { .. } | Call::Import { .. } => {
+                let answer = self.ask(call).await?;
+                chat.service.users.share().await;
+                Ok(answer)
             }
             call => self.ask(call).await,
         }
@@ -198,6 +206,8 @@ impl Caller {
         if let Ok(Ok((addresses, _))) = tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
             addresses?;
         }
-        self.ask(Call::Subscribe(target)).await
+        let answer = self.ask(Call::Subscribe(target)).await?;
+        self.chat.service.users.share().await;
+        Ok(answer)
     }
 }

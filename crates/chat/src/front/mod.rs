@@ -107,10 +107,14 @@ impl Chat {
             self.service.shed(Code::Overloaded, "too many people are signing up; retry shortly")
         };
         let _turn = self.sign_ups.try_acquire().map_err(busy)?;
-        if !rooms::record::is_name(&name) {
+        self.service.users.await_trust().await?;
+        // A sibling may have made the link just now.
+        self.service.users.await_news_for_a_stranger().await?;
+        let link = code.clone();
+        let is_reset = self.with_users(move |users| Ok(users.is_reset(&link))).await?;
+        if !is_reset && !rooms::record::is_name(&name) {
             return Err(invalid(rooms::Error::<Refusal>::Name));
         }
-        self.service.users.await_trust().await?;
         // It may have links of an earlier release to put in the log.
         if self.engine.lock().is_some() {
             self.run_errand(None, Call::SignUp { code: code.clone(), name: name.clone() }, None)
@@ -125,6 +129,7 @@ impl Chat {
         let user = self.service.authenticate(&token.0)?;
         // The use is spent, so they get their token even if their account keeps the user's name.
         if is_new
+            && !is_reset
             && let Err(refusal) =
                 self.run_errand(Some(user.clone()), Call::Rename { name }, None).await
         {

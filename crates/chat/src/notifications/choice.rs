@@ -200,7 +200,10 @@ impl Notifier {
             && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
             && author != view.asker.account
             && !account.ignored.contains(&author);
-        if !is_unread {
+        // The note by which a sibling has told of it would be forgotten.
+        let is_stale = view.notes.has_siblings()
+            && view.clock().wall() - kept.message.published > push::MAX_AGE;
+        if !is_unread || is_stale {
             return Ok(None);
         }
         let message = view.message(kept)?;

@@ -7,12 +7,14 @@
 //! | `calls` | what users ask |
 //! | `choice`, `ages` | what notifies, and for how long |
 //! | `schedule` | when each subscription is served, and retried |
+//! | `siblings` | which of several nodes sends it |
 //! | `tables` | what is on disk |
 
 mod ages;
 mod calls;
 mod choice;
 mod schedule;
+mod siblings;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,6 +82,8 @@ struct Active {
     was_slow: bool,
     /// For the room of its next message to be read.
     waits_since: Option<Instant>,
+    /// The same for the siblings' notes.
+    asks_since: Option<Instant>,
 }
 
 impl Active {
@@ -217,6 +221,7 @@ impl Notifier {
             problem: None,
             was_slow,
             waits_since: None,
+            asks_since: None,
         };
         self.active.insert(id, active);
         Ok(())

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use users::{RateLimit, files_for_silent_receivers};
 
 use super::choice::Progress;
+use super::siblings::Turn;
 use super::tables::PROGRESS;
 use super::{Active, Notifier};
 use crate::asker::Asker;
@@ -43,7 +44,7 @@ const RECHECK: Duration = Duration::from_millis(100);
 /// The engine works on notifications for this long at a time, and then for thrice as long on chat alone.
 const SLICE: Duration = Duration::from_millis(1);
 /// A message waits at most this long for its room to be read, which may delete it.
-const CATCH_UP: Duration = Duration::from_secs(30);
+pub(super) const CATCH_UP: Duration = Duration::from_secs(30);
 /// A cursor that has only passed what does not notify is saved this often.
 const UNSAVED: Duration = Duration::from_secs(60);
 
@@ -216,11 +217,12 @@ impl Notifier {
     /// Ends what it is being served, and then takes on all that has come since.
     fn go_on(&mut self, model: &Model, id: SubscriptionId) {
         let (last, it) = (model.messages.timeline.number(), self.active(id));
-        it.waits_since = None;
+        (it.waits_since, it.asks_since) = (None, None);
         if it.progress.cursor < it.through {
             self.serve_in(model, id, Duration::ZERO);
         } else if std::mem::replace(&mut it.through, last) < last {
             let wait = if it.subscription.target.is_push() { GRACE } else { Duration::ZERO };
+            let wait = wait + it.deference(model);
             self.serve_in(model, id, wait);
         } else {
             it.state = State::Idle;
@@ -255,7 +257,12 @@ impl Notifier {
         else {
             return self.pass(model, id, progress);
         };
+        let turn = self.active(id).turn(model, id, notification.data.id);
+        if turn == Turn::Over {
+            return self.pass(model, id, progress);
+        }
         if self.awaits_room(model, id, &notification)
+            || turn == Turn::Unknown
             || !self.subscribers[&asker.account].rate.allow(model.clock().instant(), 1)
         {
             self.serve_in(model, id, RECHECK);
@@ -327,7 +334,7 @@ impl Notifier {
 
     fn on_report(
         &mut self,
-        model: &Model,
+        model: &mut Model,
         Report { id, outcome, took, progress }: Report,
     ) -> Result<()> {
         let Some(it) = self.active.get_mut(&id) else { return Ok(()) };
@@ -344,6 +351,9 @@ impl Notifier {
             }
         };
         it.was_slow = it.problem.is_some() || took > SLOW;
+        if let Some(done) = progress.tried.filter(|_| retry.is_none()) {
+            model.notes.tell_sent(id, done);
+        }
         match retry {
             Some(_) => it.progress.failures += 1,
             None => (it.progress, it.progress.failures) = (progress, 0),

@@ -12,6 +12,9 @@ use crate::messages::Placed;
 use crate::model::Model;
 use crate::view::View;
 
+/// Of those that siblings have told of.
+const MARKS_A_ROUND: usize = 64;
+
 impl Unread {
     /// Without a `message`, all that the node has counts as read.
     pub fn mark_read(
@@ -33,6 +36,30 @@ impl Unread {
             model.messages.timeline.must_sync = true;
         }
         Ok(self.counts.count(View::new(model, asker), room)?)
+    }
+
+    /// Moves marks as far as siblings have, once their rooms have been read here.
+    pub fn follow_siblings(&mut self, model: &mut Model) -> Result<()> {
+        let Model { driver, messages, notes, .. } = &mut *model;
+        let is_due = |&(account, room): &(AccountId, RoomId), _: &mut _| {
+            driver.account(account).is_none_or(|it| match it.rooms.contains_key(&room) {
+                true => messages.has_read(driver, room) && !driver.is_catching_up(room),
+                false => !it.is_catching_up,
+            })
+        };
+        for ((account, room), mark) in
+            Vec::from_iter(notes.marks.extract_if(.., is_due).take(MARKS_A_ROUND))
+        {
+            let Some(own) = model.driver.account(account).filter(|it| it.rooms.contains_key(&room))
+            else {
+                continue;
+            };
+            let position = model.messages.timeline.locate(room, &mark, account)?;
+            if position > own.mark(room) {
+                self.set_mark(model, account, room, position)?;
+            }
+        }
+        Ok(())
     }
 
     fn set_mark(

@@ -25,6 +25,7 @@ use crate::asker::Asker;
 use crate::host::{Driver, Host};
 use crate::messages::Messages;
 use crate::model::Model;
+use crate::notes::Notes;
 use crate::uplink::Uplink;
 
 #[derive(Clone, Copy)]
@@ -34,15 +35,20 @@ pub struct View<'a> {
     pub messages: &'a Messages,
     pub timeline: &'a Timeline,
     accounts: &'a Accounts,
-    uplink: &'a Uplink,
+    pub uplink: &'a Uplink,
+    pub notes: &'a Notes,
     host: &'a dyn Host,
 }
 
 impl<'a> View<'a> {
     pub fn new(model: &'a Model, asker: &'a Asker) -> Self {
-        let Model { host, driver, uplink, accounts, messages, .. } = model;
+        let Model { host, driver, uplink, accounts, messages, notes, .. } = model;
         let (timeline, host) = (&messages.timeline, &**host);
-        Self { asker, driver, messages, timeline, accounts, uplink, host }
+        Self { asker, driver, messages, timeline, accounts, uplink, notes, host }
+    }
+
+    pub fn clock(self) -> &'a clock::Clock {
+        self.host.clock()
     }
 
     pub fn account(self) -> &'a Account {

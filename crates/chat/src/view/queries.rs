@@ -10,6 +10,9 @@ use crate::failure::Failure;
 
 const MAX_PEOPLE: usize = 1000;
 
+/// A node that is cut off stops within a minute. As much again is for the clocks of two siblings.
+const UNNOTICED: std::time::Duration = std::time::Duration::from_secs(120);
+
 impl View<'_> {
     pub fn me(
         &self,
@@ -37,7 +40,13 @@ impl View<'_> {
             is_admin: self.asker.user.is_admin,
             catching_up: account.is_catching_up,
             cursor: self.timeline.number(),
+            resume: self.resume(),
         })
+    }
+
+    /// A time by which all had reached a client that is up to date now, unless a room is held up.
+    pub fn resume(&self) -> Option<u64> {
+        self.notes.has_siblings().then(|| (self.clock().wall() - UNNOTICED).0)
     }
 
     pub fn summary(&self, id: RoomId, counts: Unread) -> answer::Room {

@@ -52,7 +52,13 @@ impl Task {
             None if self.target.starts_with(PREFIX) => self.target.clone(),
             None => self.open_talk().await?.to_string(),
         };
-        let call = Call::Send { room: room.clone(), text: text.clone(), key: None, reply_to: None };
+        let call = Call::Send {
+            room: room.clone(),
+            text: text.clone(),
+            key: None,
+            failovers: None,
+            reply_to: None,
+        };
         let sent: Message = self.ask(call).await.inspect_err(|refusal| {
             if refusal.may_have_stored() {
                 self.then(|rooms, _| rooms.refused.add(room, text));

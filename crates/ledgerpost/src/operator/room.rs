@@ -116,7 +116,7 @@ fn progress(size: u64) -> impl Fn(usize) {
 async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
     let (mut after, mut is_held_up) = (None, false);
     loop {
-        match endpoint.chat::<Updates>(&Call::Updates { after, wait: true }).await {
+        match endpoint.chat::<Updates>(&Call::Updates { after, resume: None, wait: true }).await {
             Ok(updates) => {
                 if after.replace(updates.cursor).is_none() || std::mem::take(&mut is_held_up) {
                     eprintln!("Live.");

@@ -89,7 +89,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             }
             eprintln!(
                 "The tokens of {0} have ended. This code works once, for a day: open http://NODE/#reset=CODE, \
-                or run `ledgerpost room sign-up CODE {0}`.",
+                or run `ledgerpost room sign-up CODE`.",
                 safe(&name)
             );
             Ok(say!("{}", safe(&reset.code))?)

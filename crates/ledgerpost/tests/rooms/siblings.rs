@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use client::Code;
+use futures_util::future::join_all;
 use lab::cluster::{Cluster, Member};
 use serde_json::json;
 use tempfile::TempDir;
@@ -127,4 +128,103 @@ async fn a_removal_changes_the_secret_for_all_but_the_removed() {
         run(&a, &["sibling", "remove", &node.id.to_string()]).await.unwrap();
     }
     assert_eq!(bob.endpoint().siblings().await.unwrap().siblings, []);
+}
+
+#[tokio::test]
+async fn a_reset_ends_her_tokens_on_every_sibling_and_its_link_leads_once_to_her_account() {
+    let (_cluster, _dir, [a, b, c]) = siblings(&[]).await;
+    let mut ada = Person::new(&a, "ada").await;
+    ada.call("rename", json!({ "name": "Ada Lovelace" })).await;
+    let (account, room) = (ada.id().await, ada.call("create", json!({ "name": "Garden" })).await);
+    for _ in 0..2 {
+        let phone = at(&ada, &c).device(json!({ "name": "phone" })).await;
+        let unused = run(&b, &["user", "reset", "ada"]).await.unwrap();
+        let code = run(&b, &["user", "reset", "ada"]).await.unwrap();
+        for person in [&ada, &phone, &at(&ada, &b)] {
+            eventually(Err(Code::Unauthorized), async || is_admitted(person).await).await;
+        }
+        let guest = Person::admin(&c);
+        assert_eq!(
+            guest.refusal("sign_up", json!({ "code": unused })).await,
+            Some(Code::Forbidden)
+        );
+        ada.token =
+            text(&guest.call("sign_up", json!({ "code": code, "name": "Eve" })).await["token"]);
+        assert_eq!(
+            Person::admin(&a).refusal("sign_up", json!({ "code": code })).await,
+            Some(Code::Forbidden)
+        );
+        let me = ada.me().await;
+        assert_eq!([&me["account"], &me["name"]], [&account, "Ada Lovelace"]);
+        assert_eq!(me["rooms"][0]["id"], room["room"]);
+    }
+}
+
+#[tokio::test]
+async fn a_reset_holds_on_a_node_that_has_only_its_key() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let node = cluster.nodes()[RELAYS[0]].clone();
+    let ada = Person::new(&node, "ada").await;
+    let account = ada.id().await;
+    let code = run(&node, &["user", "reset", "ada"]).await.unwrap();
+    cluster.kill(RELAYS[0]);
+    std::fs::remove_file(node.config.with_file_name("users.db")).unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+    cluster.wait_until_ready([RELAYS[0]].into_iter()).await.unwrap();
+    let token = run(&node, &["room", "sign-up", &code, "--json"]).await.unwrap();
+    let token = text(&serde_json::from_str::<serde_json::Value>(&token).unwrap()["token"]);
+    assert_eq!(ada.refusal("me", json!({})).await, Some(Code::Unauthorized));
+    assert_eq!(Person { token, ..ada }.id().await, account);
+}
+
+#[tokio::test]
+async fn what_is_done_through_all_siblings_at_once_is_done_once() {
+    let (_cluster, _dir, nodes) = siblings(&[]).await;
+    let ada = Person::new(&nodes[0], "ada").await;
+    let accounts = join_all(nodes.iter().map(async |it| at(&ada, it).id().await)).await;
+    assert!(accounts.iter().all(|it| *it == accounts[0]), "{accounts:?}");
+
+    let link = Person::admin(&nodes[1]).call("sign_up_link", json!({ "uses": 2 })).await;
+    let fields = json!({ "code": link["code"], "name": "Bob" });
+    let sign_up =
+        async |node| Person::admin(node).try_once("sign_up", fields.clone()).await.is_ok();
+    let mut made = join_all(nodes.iter().map(sign_up)).await;
+    // Tries that have crossed may all fail, and give their uses back.
+    for node in &nodes {
+        made.push(sign_up(node).await);
+    }
+    assert_eq!(made.iter().filter(|it| **it).count(), 2, "{made:?}");
+
+    let link = Person::admin(&nodes[1]).call("sign_up_link", json!({})).await;
+    Person::admin(&nodes[2]).call("close_sign_ups", json!({})).await;
+    let fields = json!({ "code": link["code"], "name": "Eve" });
+    assert_eq!(Person::admin(&nodes[1]).refusal("sign_up", fields).await, Some(Code::Forbidden));
+}
+
+#[tokio::test]
+async fn a_client_that_moves_on_finds_its_message_its_place_and_what_it_has_declined() {
+    let (mut cluster, _dir, [a, b, _]) = siblings(&[]).await;
+    let (ada, bob) = (Person::new(&a, "ada").await, Person::new(&cluster.nodes()[0], "bob").await);
+    let room = text(&bob.call("create", json!({ "name": "Garden" })).await["room"]);
+    ada.call("join", bob.call("link", json!({ "room": room })).await).await;
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    let invitations = async |it: &Person| each(&it.me().await["invitations"], "id");
+    eventually(1, async || {
+        invitations(&at(&ada, &b)).await.len().min(invitations(&ada).await.len())
+    })
+    .await;
+    ada.call("decline", json!({ "invitation": invitations(&ada).await[0] })).await;
+    eventually(0, async || invitations(&at(&ada, &b)).await.len()).await;
+
+    let (resume, first) = (ada.me().await["resume"].take(), ada.say(&room, "once").await);
+    cluster.kill(SIBLINGS[0]);
+    bob.say(&room, "meanwhile").await;
+    let (ada, send) =
+        (at(&ada, &b), |it| json!({ "room": room, "text": "once", "key": "1", "failovers": it }));
+    assert_eq!(ada.call("send", send(1)).await["id"], first);
+    assert_eq!(ada.refusal("send", send(17)).await, Some(Code::Invalid));
+    let news = ada.call("updates", json!({ "resume": resume })).await;
+    assert_eq!(each(&news["messages"], "text"), ["once", "meanwhile"]);
+    assert_eq!([&news["rebuilt"], &news["me"]], [true; 2]);
+    bob.sees(&room, &["once", "meanwhile"]).await;
 }

@@ -37,12 +37,26 @@ pub enum Request {
     RefreshNews(Vec<RoomId>),
 }
 
+/// What the tries of one message share.
+#[derive(Clone, Debug)]
+pub struct SendKey {
+    pub bytes: Vec<u8>,
+    /// How often its client has moved on to a sibling. At most [`MAX_FAILOVERS`](crate::MAX_FAILOVERS).
+    pub failovers: u8,
+}
+
+impl From<&str> for SendKey {
+    fn from(text: &str) -> Self {
+        Self { bytes: text.into(), failovers: 0 }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// A retry with the same `key` and content, through the same node, is the same message.
+    /// A retry with the same `key` and content, through the same node or a sibling, is the same message.
     Send {
         content: Content,
-        key: Option<Vec<u8>>,
+        key: Option<SendKey>,
     },
     /// Starts the read that a private send would have to wait for. It is refused where a send would be.
     Typing,

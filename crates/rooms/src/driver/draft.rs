@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::Cx;
 use super::api::Source;
+use super::twins::Twin;
 use crate::crypto::Secret;
 use crate::packet::{self, Item};
 use crate::record::{Act, Byline, Change, Ids, Post, Presence, Signed};
@@ -15,6 +16,9 @@ use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, Network, RecordId, Roo
 
 /// Invitations that cross can take a room past its limit, but only a misused link takes it past this.
 const MAX_COPIES: usize = 2 * MAX_MEMBERS;
+
+/// A node renews its own presence by half the retention.
+const TAKEOVER: f64 = 0.6;
 
 #[derive(Clone)]
 pub(super) struct Publish {
@@ -84,6 +88,8 @@ pub(super) struct Draft<'a, E> {
     pub unverified: Option<Unverified>,
     /// The keyed message that it publishes.
     pub tried: Option<Byline>,
+    /// Those of its message, if the node has siblings.
+    pub twins: Vec<Twin>,
 }
 
 impl Room {
@@ -111,6 +117,7 @@ impl<'a, E> Draft<'a, E> {
             first_round: None,
             unverified: None,
             tried: None,
+            twins: Vec::new(),
         }
     }
 
@@ -158,6 +165,9 @@ impl<'a, E> Draft<'a, E> {
     pub fn presence(&mut self, is_in: bool, after: &Ids, is_news: bool) {
         let (id, node, name) = (self.account.id(), self.cx.network.node, &self.account.name);
         let own = self.room.presences(id).find(|it| !is_news && it.1.node == node);
+        // Among siblings only the latest speaks for the account.
+        let latest = self.room.presences(id).next().map(|it| it.0.id);
+        let own = own.filter(|it| self.cx.siblings.is_empty() || Some(it.0.id) == latest);
         let is_same =
             |it: &Presence| (it.node, &it.name, it.is_in, &it.after) == (node, name, is_in, after);
         if let Some((record, ..)) = own.filter(|it| is_same(it.1)) {
@@ -172,7 +182,9 @@ impl<'a, E> Draft<'a, E> {
         }
         let last = self.room.presences(id).next().map_or(0, |it| it.1.version.saturating_add(1));
         // The time puts it above those that this node has forgotten.
-        let version = last.max(self.cx.now.wall.0);
+        // But upkeep must not outrank a leave through a sibling, which may be on its way.
+        let is_shared = !is_news && last > 0 && !self.cx.siblings.is_empty();
+        let version = if is_shared { last } else { last.max(self.cx.now.wall.0) };
         self.note(Act::Presence(Presence {
             node,
             version,
@@ -184,7 +196,8 @@ impl<'a, E> Draft<'a, E> {
 
     /// Makes the room ready for this node's messages.
     pub fn prepare(&mut self) {
-        self.credentials = self.room.fading_credentials(&self.cx.network, self.due);
+        self.credentials =
+            self.room.fading_credentials(&self.cx.network, &self.cx.siblings, self.due);
         self.needs_key = self.room.address.kind == Kind::Private && !self.room.keyring.is_ready();
     }
 
@@ -194,8 +207,8 @@ impl<'a, E> Draft<'a, E> {
         // Its presence must not outlast a leave through another node, which the backup has yet to bring.
         let (mut all, here) = (room.presences(account.id()).map(|it| it.1), self.cx.network.node);
         let has_left = all.next().is_some_and(|it| !it.is_in && it.node != here)
-            && all.any(|it| it.node == here);
-        if !has_left && !account.is_out_of_touch {
+            && (all.any(|it| it.node == here) || !self.cx.siblings.is_empty());
+        if !has_left && !account.is_out_of_touch && !self.is_present_by_sibling() {
             self.presence(true, &account.rooms[&room.id].after, false);
         }
         if pays {
@@ -208,6 +221,21 @@ impl<'a, E> Draft<'a, E> {
             let deletions = room.fading_deletions(self.due, room.retention(&self.cx.network));
             self.records.extend(deletions.into_iter().cloned());
         }
+    }
+
+    /// Siblings share one presence, or a large room would have no space for them all. Its node renews it, and
+    /// another takes over when that is overdue.
+    fn is_present_by_sibling(&self) -> bool {
+        let (room, account) = (self.room, self.account);
+        let overdue = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(TAKEOVER);
+        room.presences(account.id()).next().is_some_and(|(_, it, carrier)| {
+            self.cx.siblings.contains(&it.node)
+                && room.hears(&it.node)
+                && carrier.sent_at > overdue
+                && it.after.is_superset(&account.rooms[&room.id].after)
+                // The backup may have yet to bring its name.
+                && (it.name == account.name || carrier.sent_at > account.renamed_at())
+        })
     }
 
     /// The publishes, each of which must be acknowledged before the next.

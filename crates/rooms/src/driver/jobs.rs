@@ -15,6 +15,7 @@ use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
 use super::plan::{Listed, Next, Outcome};
 use super::space::{LINGER, Space};
+use super::twins::{Pair, Twin};
 use super::{Accounts, Cx, FRESH, Slot};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
@@ -48,6 +49,8 @@ pub(super) enum Task {
     Confirm(Ids, Done),
     /// Answers a published message, once the log shows whether it stands.
     Verify(Unverified),
+    /// Stores the higher of two [twins](super::twins), and deletes the lower.
+    Supersede(Box<Pair>),
 }
 
 pub(super) struct Job<E> {
@@ -63,6 +66,8 @@ pub(super) struct Job<E> {
     deadline: Instant,
     /// Those of its last listing.
     scopes: BTreeSet<Scope>,
+    /// Those of its message, while it lists which of them the node has.
+    twins: Vec<Twin>,
     stage: Stage<E>,
 }
 
@@ -238,6 +243,7 @@ impl<E: Clone> Space<E> {
             scopes,
             stage,
             renews: None,
+            twins: Vec::new(),
         });
         Ok(self.jobs.last_mut().expect("it is there"))
     }
@@ -254,9 +260,12 @@ impl<E: Clone> Space<E> {
         let Stage::Listing(_, left, listed) = &mut job.stage else {
             unreachable!("it awaits this")
         };
-        let is_send = matches!(job.task, Task::Act(Action::Send { .. }));
+        let is_send = matches!(job.task, Task::Act(Action::Send { .. })) && job.twins.is_empty();
         // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
-        let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
+        let takes_all = matches!(
+            job.task,
+            Task::Act(Action::Delete(_) | Action::Purge(_) | Action::Send { .. })
+        );
         for post in posts {
             if is_send {
                 self.room.note_own(post);
@@ -384,11 +393,20 @@ impl<E: Clone> Space<E> {
                     }
                     let (ticket, room) = (cx.ticket(log), self.room.id);
                     job.scopes = job.scopes(&self.room, account).collect();
+                    job.twins = match &job.task {
+                        Task::Act(Action::Send { content, key: Some(key) })
+                            if job.scopes.is_empty() && !cx.siblings.is_empty() =>
+                        {
+                            key.twins(cx, &self.room, account, content)
+                        }
+                        _ => Vec::new(),
+                    };
+                    job.scopes.extend(job.twins.iter().map(|it| Scope::Message(it.post.id)));
                     cx.outputs.extend(job.scopes.iter().map(|it| Output::List(ticket, room, *it)));
                     if job.scopes.is_empty() {
                         Stage::Listed(Listed::new())
                     } else {
-                        if job.is_waiting_send() {
+                        if job.is_waiting_send() && job.twins.is_empty() {
                             self.room.list_own(account);
                         }
                         Stage::Listing(ticket, job.scopes.len(), Listed::new())
@@ -405,7 +423,8 @@ impl<E: Clone> Space<E> {
                     }
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
-                    draft.first_round = job.first_round.take();
+                    (draft.first_round, draft.twins) =
+                        (job.first_round.take(), mem::take(&mut job.twins));
                     let next = draft.plan(&job.task, listed)?;
                     job.first_round = draft.first_round.take();
                     let (tried, publishes) = (draft.tried.take(), draft.finish()?);
@@ -493,6 +512,11 @@ impl<E: Clone> Space<E> {
         // retry would miss its first try.
         let is_sure = self.has_read || self.newcomers.contains(&job.account);
         let own_messages = if_listing(Need::Any).or((!is_sure).then_some(Need::Any));
+        // An earlier try may be on its way through a sibling's streams.
+        let own_messages = match &job.task {
+            Task::Act(Action::Send { key: Some(key), .. }) if key.failovers > 0 => Some(Need::New),
+            _ => own_messages,
+        };
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.
@@ -509,7 +533,9 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Send { .. }) => (Need::Any, own_messages),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) | Task::Look => (Need::New, Some(Need::New)),
-            Task::Upkeep | Task::Carry(_) | Task::Verify(_) => (Need::Within(FRESH), None),
+            Task::Upkeep | Task::Carry(_) | Task::Verify(_) | Task::Supersede(_) => {
+                (Need::Within(FRESH), None)
+            }
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, if_listing(Need::New)),
         };

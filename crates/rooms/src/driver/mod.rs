@@ -16,6 +16,7 @@ mod plan;
 mod recall;
 mod refresh;
 mod space;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -25,8 +26,10 @@ use base::{Instant, NodeId, Now, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
 pub use api::{
-    Action, Blocked, Done, Entered, Extent, Output, Page, Request, Saved, Standing, Subject, Ticket,
+    Action, Blocked, Done, Entered, Extent, Output, Page, Request, Saved, SendKey, Standing,
+    Subject, Ticket,
 };
+pub use twins::WATCH;
 
 use crate::crypto::{Rng, Secret};
 use crate::record::Byline;
@@ -74,6 +77,8 @@ pub struct Driver<E> {
 /// What every part of the driver borrows.
 struct Cx<E> {
     network: Network,
+    /// The other nodes that serve the same accounts, or lately have.
+    siblings: BTreeSet<NodeId>,
     now: Now,
     rng: Rng,
     outputs: Vec<Output<E>>,
@@ -142,8 +147,17 @@ impl<E: Clone> Driver<E> {
         saved: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
         damaged: BTreeSet<RoomId>,
     ) -> (Self, Vec<Vec<u8>>) {
-        let (outputs, numbers, spared, lacks_rooms) = Default::default();
-        let cx = Cx { network, now, rng: Rng::new(seed), outputs, numbers, spared, lacks_rooms };
+        let (outputs, numbers, spared, lacks_rooms, siblings) = Default::default();
+        let cx = Cx {
+            network,
+            siblings,
+            now,
+            rng: Rng::new(seed),
+            outputs,
+            numbers,
+            spared,
+            lacks_rooms,
+        };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
             Default::default();
         let (refreshes, marked, next_save) = Default::default();
@@ -277,6 +291,11 @@ impl<E: Clone> Driver<E> {
             self.next_tick = Instant(0);
         }
         self.cx.network = network;
+    }
+
+    /// The other nodes that serve the same accounts, or lately have. Tell it before the first poll.
+    pub fn set_siblings(&mut self, siblings: &BTreeSet<NodeId>) {
+        self.cx.siblings.clone_from(siblings);
     }
 
     pub fn set_blocked(&mut self, blocked: Blocked) {

@@ -7,12 +7,13 @@ mod undo;
 
 use std::collections::BTreeMap;
 
-use base::Stamp;
+use base::{NodeId, Stamp};
 use bytes::Bytes;
 
-use super::api::{Action, Done, Source};
+use super::api::{Action, Done, SendKey, Source};
 use super::draft::{Draft, FirstRound, Publish, Unverified};
 use super::jobs::Task;
+use super::twins::Twin;
 use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
 use crate::packet::A_LIST;
@@ -101,6 +102,20 @@ impl<'a, E> Draft<'a, E> {
                 Outcome::Left(self.back_up(None))
             }
             _ if !is_in => return Err(Error::NotMember),
+            Task::Supersede(_) if !self.room.is_ready_for_messages(&self.cx.network) => {
+                self.check_heard(self.room.is_open())?;
+                self.prepare();
+                return Ok(None);
+            }
+            Task::Supersede(pair) => {
+                if self.room.shows(pair.node, &pair.post.byline()) {
+                    self.publish(&pair.post, pair.node, false);
+                } else if !self.room.is_deleted(&pair.post.byline()) {
+                    return Err(Error::NoMessage);
+                }
+                self.supersede(&[pair.lower]);
+                Outcome::Done(Done::Ok)
+            }
             // A failed leave's entry in the backup may yet be stored, so a newer one goes before the presence.
             Task::Upkeep if self.has_half_left() => {
                 let joined = self.enter(&self.room.about().cloned().unwrap_or_default())?;
@@ -141,7 +156,9 @@ impl<'a, E> Draft<'a, E> {
         };
         self.check_heard(is_own_affair || self.room.is_open())?;
         match *action {
-            Action::Send { ref content, ref key } => return self.send(content, key.as_deref()),
+            Action::Send { ref content, ref key } => {
+                return self.send(content, key.as_ref(), listed);
+            }
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
             Action::Leave => return self.leave(listed).map(Some),
             Action::Typing => self.check_sender()?,
@@ -202,45 +219,62 @@ impl<'a, E> Draft<'a, E> {
         Ok(Some(Outcome::Done(Done::Ok)))
     }
 
-    fn send(&mut self, content: &Content, key: Option<&[u8]>) -> Result<Option<Outcome>, Error<E>> {
+    fn send(
+        &mut self,
+        content: &Content,
+        key: Option<&SendKey>,
+        twins: &Listed,
+    ) -> Result<Option<Outcome>, Error<E>> {
         let room = self.room;
         self.check_sender()?;
         if !room.is_ready_for_messages(&self.cx.network) {
             self.prepare();
             return Ok(None);
         }
-        let keyed =
-            |key| crypto::hash("ledgerpost 3 message salt", &(self.account.key.seed(), key));
-        let salt = key.map_or_else(|| self.cx.rng.bytes(), |key| keyed(key).prefix().to_be_bytes());
+        let salt =
+            key.map_or_else(|| self.cx.rng.bytes(), |key| key.salt(self.account, key.failovers));
         let sign = |(name, after)| {
             let post = Post { salt, name, after, content: content.clone() };
             Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post)
         };
         let first_try = key.and_then(|_| room.first_try(self.account.id(), salt, sign));
         let post = first_try.unwrap_or_else(|| sign(room.heading(self.account)));
+        let has_twins = !self.twins.is_empty();
+        let (Twin { node, post, .. }, lower) =
+            self.choose_twin(post, key.map_or(0, |it| it.failovers), twins);
+        // That is for a higher twin, which the node has yet to read.
+        if has_twins && twins.is_empty() && room.is_retracted(post.id, post.author) {
+            return Err(Error::Unconfirmed);
+        }
         // Another copy would outlive the message's edits.
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {
-            self.publish(&post, key.is_some());
+            self.publish(&post, node, key.is_some());
         }
+        self.supersede(&lower);
         if let Some(other) = room.address.other(self.account.id()) {
             self.request_talk(other, false)?;
         }
         Ok(Some(Outcome::Done(Done::Sent(post.id))))
     }
 
-    fn publish(&mut self, post: &Signed<Post>, is_keyed: bool) {
-        let (room, keyed) = (self.room, is_keyed.then_some(post.id));
+    /// A post of a sibling's has only been read, and may lie on one store.
+    fn publish(&mut self, post: &Signed<Post>, origin: NodeId, is_keyed: bool) {
+        let (room, here, keyed) = (self.room, self.cx.network.node, is_keyed.then_some(post.id));
         if room.is_deleted(&post.byline()) || post.body.after != self.person(post.author).purges() {
             self.records.extend(room.verdicts_on(&[(post.id, post.author)].into()).cloned());
         }
-        let mut publish = self.to_messages(Message::payload(None, &post.bytes));
+        let mut publish = self.to_messages(match origin == here {
+            true => Message::payload(None, &post.bytes),
+            false => Message::repeating(&self.account.key, (room.id, here), origin, post),
+        });
         if room.address.kind.is_public() && room.could_send(&post.byline()) {
             self.unverified = Some(Unverified { post: post.clone().into(), is_keyed });
         } else {
             publish.completes.own.extend(keyed);
         }
-        self.tried = is_keyed.then(|| post.byline());
+        let keyed = keyed.filter(|_| origin == here);
+        self.tried = keyed.map(|_| post.byline());
         self.last.push(Publish { keyed, ..publish });
     }
 

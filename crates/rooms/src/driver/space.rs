@@ -12,6 +12,7 @@ use super::entrance::Entrance;
 use super::expiry::Expiry;
 use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
+use super::twins::Watch;
 use super::{Accounts, Cx, Slot};
 use crate::room::Carrier;
 use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, RecordId, Room};
@@ -44,6 +45,7 @@ pub(super) struct Space<E> {
     /// A private room has one for each key.
     pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
     pub jobs: Vec<Job<E>>,
+    pub watch: Watch,
     /// The first letter that was owed at the last upkeep.
     pub owed: Option<RecordId>,
     /// This node renews a record whose latest copy has had this part of the retention.
@@ -76,6 +78,7 @@ impl<E: Clone> Space<E> {
             log: Feed::new(Source::Log(room.id), room.address.log(&cx.network)),
             topics: BTreeMap::new(),
             jobs: Vec::new(),
+            watch: Watch::default(),
             owed: None,
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
@@ -174,6 +177,7 @@ impl<E: Clone> Space<E> {
                     if message.origin == cx.network.node {
                         self.room.note_own(message.post.byline());
                     }
+                    self.watch(cx, &message);
                     cx.push(Output::Keep(id, Box::new(message)));
                 }
             }
@@ -187,6 +191,7 @@ impl<E: Clone> Space<E> {
         if self.log.has_been_read() && cx.now.instant >= self.next_upkeep {
             self.upkeep(cx, accounts);
         }
+        self.part_twins(cx, accounts);
         let finished = self.run_jobs(cx, accounts);
         if !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined) {
             self.log.drive(cx, true);

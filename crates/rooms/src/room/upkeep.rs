@@ -69,9 +69,19 @@ impl Room {
     }
 
     /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's unless it is stored.
-    pub(crate) fn fading_credentials(&self, network: &Network, due: Stamp) -> Vec<Item> {
+    pub(crate) fn fading_credentials(
+        &self,
+        network: &Network,
+        siblings: &BTreeSet<NodeId>,
+        due: Stamp,
+    ) -> Vec<Item> {
+        // Siblings send without presences of their own.
         let is_here = |node| {
-            self.records().any(|it| matches!(&it.body.act, Act::Presence(it) if it.node == node))
+            siblings.contains(&node)
+                || (node == network.node && !siblings.is_empty())
+                || self
+                    .records()
+                    .any(|it| matches!(&it.body.act, Act::Presence(it) if it.node == node))
         };
         let all = self.credentials.iter();
         let fading = all.filter(|((node, _), (_, copied))| *copied < due && is_here(*node));

@@ -2,12 +2,12 @@
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use base::{NodeId, Stamp, codec};
+use base::{Identity, NodeId, Stamp, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Carrier, Room};
-use crate::record::{About, Act, Byline, Change, Post, Presence, Role, Signed};
+use crate::record::{About, Act, Byline, Change, Post, Presence, Repeat, Role, Signed};
 use crate::{AccountId, Kind, RecordId, RoomId};
 
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub struct Message {
 
 /// What a publish of others' amendments starts with. No [payload](Message::payload) of one post does.
 const CARRIED: u8 = 2;
+/// The same for a [`Repeat`]. Releases before 0.5.0 skip it, and have the first copy.
+const REPEATED: u8 = 3;
 
 impl Message {
     /// The bytes that a post may have to be [carried](crate::Request::Carry). Any that an honest node makes fits.
@@ -40,9 +42,31 @@ impl Message {
         payloads.into_iter().map(Bytes::from).collect()
     }
 
-    /// The post that a publish brings, or the amendments that it carries. Only a message's own node can
-    /// publish that, or anybody could keep it from expiring. An amendment is nothing without its message.
+    /// The payload by which the `author` has a node publish her `post` again, which is signed for `origin`.
+    pub(crate) fn repeating(
+        author: &Identity,
+        through: (RoomId, NodeId),
+        origin: NodeId,
+        post: &Signed<Post>,
+    ) -> Bytes {
+        let repeat = Signed::sign(author, &through, Repeat { origin, post: post.bytes.clone() });
+        [&[REPEATED], &repeat.bytes[..]].concat().into()
+    }
+
+    fn open_repeat(bytes: Bytes, room: RoomId, carrier: NodeId, published: Stamp) -> Option<Self> {
+        let Signed { author, body: Repeat { origin, post }, .. } =
+            Signed::verify(bytes, &(room, carrier))?;
+        let post = Signed::verify(post, &(room, origin))
+            .filter(|it: &Signed<Post>| it.author == author)?;
+        Some(Self { post, origin, sent_at: published, published })
+    }
+
+    /// The post that a publish brings, or the amendments that it carries. Only a node that its author has chosen can
+    /// publish a message, or anybody could keep it from expiring. An amendment is nothing without its message.
     pub fn open_all(payload: &Bytes, room: RoomId, origin: NodeId, published: Stamp) -> Vec<Self> {
+        if payload.first() == Some(&REPEATED) {
+            return Vec::from_iter(Self::open_repeat(payload.slice(1..), room, origin, published));
+        }
         let Some((&CARRIED, mut rest)) = payload.split_first() else {
             return Vec::from_iter(Self::open(payload, room, origin, published));
         };
@@ -142,6 +166,11 @@ impl Room {
     /// The last name that `account` gave here, though it may have gone since.
     pub fn name_of(&self, account: AccountId) -> Option<&str> {
         self.presences(account).find(|it| self.hears(&it.1.node)).map(|it| &*it.1.name)
+    }
+
+    /// The records of its presence that take space in the room.
+    pub fn presence_count(&self, account: AccountId) -> usize {
+        self.presences(account).count()
     }
 
     pub fn is_banned(&self, account: AccountId) -> bool {

@@ -13,6 +13,7 @@ mod overruled;
 mod promises;
 mod reading;
 mod retention;
+mod siblings;
 mod twisted;
 mod unstored;
 mod world;

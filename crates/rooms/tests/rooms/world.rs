@@ -37,6 +37,7 @@ pub struct Node {
     pub kept: BTreeMap<(RoomId, RecordId), (Message, bool)>,
     retracted: BTreeSet<(RoomId, AccountId, RecordId)>,
     pub streams: BTreeMap<Ticket, (TopicId, usize)>,
+    siblings: BTreeSet<base::NodeId>,
     life: u32,
     pub clock: Stamp,
     pub is_cut_off: bool,
@@ -148,6 +149,7 @@ impl World {
             lasting,
             kept,
             retracted: BTreeSet::new(),
+            siblings: BTreeSet::new(),
             streams,
             life,
             clock: DAWN,
@@ -173,6 +175,18 @@ impl World {
         Who { node, id: self.nodes[node].driver.add_account(account).unwrap() }
     }
 
+    /// The same account on `N` nodes that know each other as siblings. The first is its own.
+    pub fn siblings<const N: usize>(&mut self, who: Who) -> [Who; N] {
+        let all = std::array::from_fn(|at| if at == 0 { who } else { self.import(who) });
+        let ids = BTreeSet::from(all.map(|it| self.nodes[it.node].driver.network().node));
+        for Who { node, .. } in all {
+            let Node { driver, siblings, .. } = &mut self.nodes[node];
+            *siblings = &ids - &[driver.network().node].into();
+            driver.set_siblings(siblings);
+        }
+        all
+    }
+
     pub fn restart(&mut self, index: usize) {
         self.poll(index);
         let (seed, now) = (self.seed(), self.clock(index));
@@ -181,6 +195,9 @@ impl World {
             Driver::open(node.driver.network().clone(), now, seed, node.disk.clone(), [].into());
         assert!(bad_keys.is_empty());
         node.driver = driver;
+        node.driver.set_siblings(&node.siblings);
+        let recent = node.kept.iter().filter(|(_, it)| it.0.published >= now.wall - WATCH);
+        recent.for_each(|(key, it)| node.driver.watch(key.0, &it.0));
         node.streams.clear();
         node.life += 1;
     }

@@ -232,15 +232,14 @@ impl Replica {
         self.renewed = self.renewed.max(content.renewal.filter(|_| !is_former).unwrap_or_default());
     }
 
-    /// Takes the messages that have waited, if their origins `may_write`. Under a former secret only siblings may,
-    /// who had yet to learn of the change. Returns whether the present one had others.
-    fn judge(&mut self, may_write: impl Fn(Option<NodeId>) -> bool) -> bool {
+    /// Takes the messages that have waited. Under a former secret only siblings may write, who had yet to learn
+    /// of the change.
+    fn take_unjudged(&mut self) {
         let all = std::mem::take(&mut self.unjudged).into_iter();
-        let (former, mut present): (Vec<_>, Vec<_>) = all.partition(|it| it.is_former);
-        let refused = present.extract_if(.., |it| !may_write(it.origin)).count();
+        let (former, present): (Vec<_>, Vec<_>) = all.partition(|it| it.is_former);
         present.into_iter().for_each(|it| self.take(it.content, false));
         for Foreign { origin, sent_at, content, .. } in former {
-            if may_write(origin) && origin.is_some_and(|it| self.log.has_sibling(it)) {
+            if origin.is_some_and(|it| self.log.has_sibling(it)) {
                 // Two removals have crossed, so that sibling writes under a secret of its own.
                 if content.handover.as_ref().is_some_and(|it| !self.keys[0].has_had(it.next)) {
                     self.unopened = self.unopened.max(sent_at);
@@ -248,7 +247,6 @@ impl Replica {
                 self.take(content, true);
             }
         }
-        refused > 0
     }
 
     /// Two topics have been read to their ends. Returns false if it takes another read to tell. That begins at
@@ -257,7 +255,7 @@ impl Replica {
         if self.change.is_some() || !self.handovers.is_empty() {
             return self.follow_handover(&read);
         }
-        self.judge(|_| true);
+        self.take_unjudged();
         let is_recent = |at| is_recent(at, now, retention);
         if !self.is_whole() || self.log.is_shared() {
             if self.has_unopened() {
@@ -315,10 +313,15 @@ impl Replica {
             return self.change.is_none();
         };
         let key = open(&handover).expect("it has opened before");
-        // What a copy that was whole just now reads of a removed node, that has written just now. Any other
-        // cannot tell when, and needs a renewal by one that could.
-        let is_whole = self.is_whole();
-        if self.judge(|origin| is_whole || origin.is_some_and(|it| handover.has_heir(it))) {
+        // What a copy that was whole just now finds of a removed node, that has written just now. Any other cannot
+        // tell when, and needs a renewal by one that could. It takes nothing yet, since more removals may follow.
+        let is_lost = |it: &Foreign| {
+            it.origin.is_none_or(|node| !handover.has_heir(node))
+                && it.content.records.iter().any(|record| !self.log.records.contains(&record[..]))
+        };
+        if self.is_whole() {
+            self.take_unjudged();
+        } else if self.unjudged.iter().any(is_lost) {
             self.standing.whole_at = Stamp(0);
         }
         let is_out = |node| handover.is_sole() || !handover.has_heir(node);

@@ -1,5 +1,7 @@
 //! Seeded races among replicas of one log, over topics that lose, delay and forget.
 
+mod siblings;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -31,13 +31,10 @@ impl Users {
         accounts
     }
 
-    /// The key for a user's first account. Siblings that make one at once get the same.
-    pub fn first_key(&self, user: &User) -> Identity {
+    /// Among siblings, the key for a user's first account. Those that make one at once get the same.
+    pub fn shared_key(&self, user: &User) -> Option<Identity> {
         let replica = &self.state.lock().replica;
-        match replica.log.is_shared() {
-            true => replica.keys[0].first_account(user.id),
-            false => Identity::from_seed(crate::random()),
-        }
+        replica.log.is_shared().then(|| replica.keys[0].first_account(user.id))
     }
 
     /// Gives a user their first account.

@@ -1,0 +1,170 @@
+//! One account on several nodes, between which its clients move.
+
+use std::collections::BTreeSet;
+
+use rooms::record::Content;
+use rooms::*;
+
+use crate::world::*;
+
+const KINDS: [Kind; 2] = [Kind::Public, Kind::Private];
+
+fn tried(text: &str, failovers: u8) -> Action {
+    let key = Some(SendKey { bytes: text.into(), failovers });
+    Action::Send { content: Content::Text(text.into()), key }
+}
+
+/// Ada has three siblings, and Bob a node of his own.
+fn garden(seed: u64, kind: Kind) -> (World, RoomId, [Who; 3], Who) {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let (adas, rng) = (world.siblings(ada), fastrand::Rng::with_seed(seed));
+    let room = world.room(kind, &[bob, ada]);
+    world.run(60 * SECOND);
+    world.rng = rng;
+    (world, room, adas, bob)
+}
+
+#[test]
+fn a_retry_through_a_sibling_is_answered_with_the_first_try_and_stores_that_again() {
+    for kind in KINDS {
+        let (mut world, room, [a, b, c], bob) = garden(1, kind);
+        // Its only copy is lost, after one sibling has seen it.
+        world.nodes[a.node].mishap = Some(Mishap { after: 0, witnesses: vec![b.node] });
+        world.try_to(a, room, tried("once", 0)).unwrap_err();
+        let first = world.shown(b.node, room)[0].post.id;
+        assert_eq!(world.act(b, room, tried("once", 1)), Done::Sent(first));
+        world.all_see(&[a, b, c, bob], room, &["once"]);
+        for (who, failovers) in [(c, 2), (a, 3), (c, 0)] {
+            assert_eq!(world.act(who, room, tried("once", failovers)), Done::Sent(first));
+        }
+        world.act(bob, room, Action::Delete(first));
+        world.act(c, room, tried("once", 4));
+        world.all_see(&[a, b, c, bob], room, &[]);
+    }
+}
+
+#[test]
+fn a_first_try_that_comes_after_its_retry_is_never_shown() {
+    for kind in KINDS {
+        let (mut world, room, [a, b, c], bob) = garden(1, kind);
+        world.nodes[a.node].stall = 5 * SECOND;
+        world.start(a, Request::In(room, tried("once", 0)));
+        world.run(2 * SECOND);
+        let Done::Sent(retry) = world.act(b, room, tried("once", 1)) else { panic!("not sent") };
+        for _ in 0..200 {
+            world.run(SECOND / 20);
+            assert!(world.shown(bob.node, room).iter().all(|it| it.post.id == retry));
+        }
+        assert_eq!(world.act(c, room, tried("once", 0)), Done::Sent(retry));
+        world.all_see(&[a, b, c, bob], room, &["once"]);
+    }
+}
+
+#[test]
+fn one_message_through_three_siblings_at_once_stays_once() {
+    for (kind, failovers) in KINDS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (mut world, room, adas, bob) = garden(1, kind);
+        world.at_once(room, adas.map(|it| (it, tried("once", failovers))));
+        world.all_see(&[&adas[..], &[bob]].concat(), room, &["once"]);
+    }
+}
+
+/// A client gives each sibling a moment and moves on, while those stall, restart and are cut off.
+#[test]
+fn whatever_fails_each_acknowledged_message_stays_once() {
+    let mut moved = 0;
+    for seed in seeds("0..60") {
+        let (mut world, room, adas, bob) = garden(seed, KINDS[seed as usize % 2]);
+        world.is_stormy = true;
+        let (mut acknowledged, mut at) = (BTreeSet::new(), 0);
+        for text in (0..12).map(|it| it.to_string()) {
+            for failovers in 0..=MAX_FAILOVERS {
+                let node = adas[at].node;
+                world.nodes[node].stall = SECOND * [0, 0, 1, 3, 9][world.rng.usize(..5)];
+                world.nodes[node].lag = SECOND * [0, 0, 4][world.rng.usize(..3)];
+                let (call, patience) = (
+                    world.start(adas[at], Request::In(room, tried(&text, failovers))),
+                    world.rng.u32(1..80),
+                );
+                world.run(SECOND / 10 * patience);
+                if let Some((Ok(_), _)) = world.answers.get(&call) {
+                    moved += usize::from(failovers > 0);
+                    acknowledged.insert(text);
+                    break;
+                }
+                if world.rng.u8(..4) == 0 {
+                    world.restart(node);
+                }
+                at = (at + world.rng.usize(1..3)) % 3;
+            }
+        }
+        world.is_stormy = false;
+        world.run(90 * SECOND);
+        let ids =
+            |who: Who| BTreeSet::from_iter(world.shown(who.node, room).iter().map(|it| it.post.id));
+        assert!(adas.iter().all(|it| ids(*it) == ids(bob)), "seed {seed}: nodes differ");
+        let texts = world.texts(bob, room);
+        for text in &acknowledged {
+            let count = texts.iter().filter(|it| *it == text).count();
+            assert_eq!(count, 1, "seed {seed}: {text} is in {texts:?}");
+        }
+    }
+    assert!(moved > 0, "no message was acknowledged after a failover");
+}
+
+fn presences(world: &World, node: usize, room: RoomId, of: Who) -> usize {
+    let reader = world.nodes[node].driver.joined(room).next().unwrap();
+    world.nodes[node].driver.room(reader, room).unwrap().presence_count(of.id)
+}
+
+#[test]
+fn siblings_share_one_presence_which_outlasts_its_node() {
+    for kind in KINDS {
+        let (mut world, room, [a, b, c], bob) = garden(1, kind);
+        world.run(2 * RETENTION);
+        assert_eq!(presences(&world, bob.node, room, a), 1);
+        world.nodes[a.node].is_cut_off = true;
+        world.nodes[b.node].driver.rename(b.id, "Adele".into(), Position::ZERO).unwrap();
+        world.run(5 * SECOND);
+        assert_eq!(world.names(bob, room), ["Adele", "Bob"]);
+        world.nodes[b.node].is_cut_off = true;
+        world.run(3 * RETENTION);
+        assert_eq!(presences(&world, bob.node, room, a), 1);
+
+        // One who comes now hears a sibling that has never had a presence.
+        world.nodes[a.node].is_cut_off = false;
+        world.run(3 * RETENTION);
+        world.say(a, room, "still here");
+        let node = world.add_node(true);
+        let cat = world.add_account(node, "Cat");
+        world.admit(bob, room, cat);
+        world.all_see(&[c, cat], room, &["still here"]);
+        assert_eq!(world.names(cat, room), ["Adele", "Bob", "Cat"]);
+    }
+}
+
+#[test]
+fn no_siblings_upkeep_undoes_a_leave() {
+    for seed in seeds("0..40") {
+        let (mut world, room, [a, b, c], bob) = garden(seed, KINDS[seed as usize % 2]);
+        world.nodes[c.node].lag = SECOND * world.rng.u32(..40);
+        world.nodes[c.node].queue = SECOND * world.rng.u32(..3);
+        if seed % 4 < 2 {
+            // The others take its presence over at about this time.
+            world.nodes[a.node].is_cut_off = true;
+            let wait = RETENTION.mul_f64(0.6) - SECOND * world.rng.u32(40..70);
+            world.run(wait);
+        }
+        let leave = world.start(b, Request::In(room, Action::Leave));
+        let wait = SECOND / 10 * world.rng.u32(..8);
+        world.run(wait);
+        if world.rng.bool() {
+            world.nodes[c.node].driver.rename(c.id, "Adele".into(), Position::ZERO).unwrap();
+        }
+        world.finish(leave).unwrap();
+        world.nodes[a.node].is_cut_off = false;
+        world.run(120 * SECOND);
+        assert_eq!(world.names(bob, room), ["Bob"], "seed {seed}");
+        assert!([a, b, c].iter().all(|it| world.account(*it).rooms.is_empty()), "seed {seed}");
+    }
+}
