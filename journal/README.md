@@ -250,7 +250,6 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A stream gives a message once, or ends](one-stream-once.md)
 - [A stream remembers for eleven minutes, and archives the rest](a-late-retry.md)
 - [A retry goes to users who joined since the first try](a-retry-for-late-joiners.md)
-- [The root waits for a message that a spare took](a-straggler-at-the-root.md)
 - [A stream's start names the messages that just went by](a-message-that-went-by.md)
 - [A wrong clock gives a new stream no old messages](a-fresh-stream-beside-a-wrong-clock.md)
 - [Nor do keepers that restart](a-new-stream-that-looks-back.md)
@@ -269,12 +268,12 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A cursor says by when all chapters were read whole](unsure-contents.md)
 - [A cursor remembers that it skipped a chapter](a-chapter-passed-and-expired.md)
 - [A stream is interrupted while a chapter is out of reach](live-beside-a-far-chapter.md)
-- [A record names its predecessor in another chapter](a-senders-order-across-chapters.md)
-- [A paused chapter swaps a sender's live messages](a-paused-chapter-swaps-messages.md)
 - [A failed publish is carried home unless three keepers had it in time](two-timely-copies.md)
 
 ## Retries and order
 
+- [The reading node holds a sender until it has proof](the-reader-holds-a-sender.md)
+- [A cursor names the held messages that it has passed](a-cursor-names-what-it-has-passed.md)
 - [A retry is the same message](idempotency.md)
 - [One connection's publishes leave in order](keyed-publishes-in-order.md)
 - [A key is bound to its payload](two-payloads-on-one-key.md)
@@ -509,7 +508,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A copy of an old message is no news to a stream](a-copy-is-no-news.md)
 - [A retry waits until it can arrive anew](a-retry-waits-to-arrive-anew.md)
 - [A shared stream catches up before anybody joins it](a-shared-stream-catches-up-first.md)
-- [A subscriber fetches a straggler that the root has given up on](a-straggler-is-fetched.md)
 - [A file takes as many pieces at once as its line carries](a-file-takes-what-its-line-carries.md)
 - [A lost answer is no refusal, in any client](a-lost-answer-is-no-refusal.md)
 - [A message that a later one has passed keeps its stamp](a-passed-message-keeps-its-stamp.md)
@@ -658,7 +656,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A resume that cannot tell whether anything expired waits too](a-resume-waits-like-a-stream.md)
 - [A revoked user's sign-up cannot be retried](a-revoked-user-takes-their-sign-up-token.md)
 - [A script that did not read its socket](a-script-that-did-not-read-its-socket.md)
-- [A node remembers its stragglers over a stop](a-senders-order-over-a-restart.md)
 - [A root asks for a retry that a witness reports first](a-witness-reports-a-retry-first.md)
 - [An excuse does not pass to a new span](an-excuse-does-not-pass-to-a-new-span.md)
 - [A segment that an older copy has replaced counts as gone](an-older-segment-counts-as-gone.md)
@@ -720,6 +717,7 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [hedging](hedging.md) | [the-relay-turns-to-a-spare](the-relay-turns-to-a-spare.md), [one-window-one-budget](one-window-one-budget.md) |
 | [a-damaged-timeline-is-made-anew](a-damaged-timeline-is-made-anew.md) | [a-failed-read-is-no-damage](a-failed-read-is-no-damage.md) |
 | [revoked-tokens-after-a-restore](revoked-tokens-after-a-restore.md), [revocations-in-the-network](revocations-in-the-network.md), [an-old-note-vouches-for-no-token](an-old-note-vouches-for-no-token.md), [an-admin-mark-revokes-its-token](an-admin-mark-revokes-its-token.md), [a-copy-of-the-accounts-is-always-sound](a-copy-of-the-accounts-is-always-sound.md), [a-sign-up-is-one-write](a-sign-up-is-one-write.md), [revocations-are-read-once](revocations-are-read-once.md), [a-failed-write-forgets-no-admin-token](a-failed-write-forgets-no-admin-token.md), [a-restored-admin-token-sees-no-figures](a-restored-admin-token-sees-no-figures.md), [a-missing-users-file-begins-an-era](a-missing-users-file-begins-an-era.md), [a-revoked-device-leaves-the-file](a-revoked-device-leaves-the-file.md), [a-user-who-is-added-again](a-user-who-is-added-again.md), [a-restored-list-of-users-begins-an-era](a-restored-list-of-users-begins-an-era.md), [a-backup-copied-into-the-original](a-backup-copied-into-the-original.md), [a-user-carries-the-account-they-took-over](a-user-carries-the-account-they-took-over.md), [users-json-deleted-under-the-node](users-json-deleted-under-the-node.md), [a-revocation-ends-only-the-succession](a-revocation-ends-only-the-succession.md), [only-a-missing-account-passes-by-name](only-a-missing-account-passes-by-name.md), [an-emptied-accounts-file](an-emptied-accounts-file.md) | [the-users-log](the-users-log.md) |
+| [a-straggler-at-the-root](a-straggler-at-the-root.md), [a-senders-order-across-chapters](a-senders-order-across-chapters.md), [a-paused-chapter-swaps-messages](a-paused-chapter-swaps-messages.md), [a-straggler-is-fetched](a-straggler-is-fetched.md), [a-senders-order-over-a-restart](a-senders-order-over-a-restart.md) | [the-reader-holds-a-sender](the-reader-holds-a-sender.md) |
 | [gift-rules](gift-rules.md) | [allowances](allowances.md) |
 | [churn](churn.md) | [a-tenth-down](a-tenth-down.md) |
 | [subscriptions](subscriptions.md), [mending-trees](mending-trees.md) | [one-feed](one-feed.md), [a-source-fills-the-gap](a-source-fills-the-gap.md) |

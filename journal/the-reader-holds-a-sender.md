@@ -1,6 +1,6 @@
 # The reading node holds a sender until it has proof
 
-**This was built in 87e54de4, and taken back in 732ef979.** The last section says why. The rest describes the first commit.
+**This was built in 87e54de4, and taken back in 732ef979.** The last section says why, and the rest describes that first try. [The second](a-cursor-names-what-it-has-passed.md) stands.
 
 **Problem.** Order rested on three waits that ended when their time was up: 2 s at a root, 5 s in a stream over chapters, and one sweep. A message named its sender's last only if the origin foresaw trouble.
 Eight tests and scripts showed swaps, and two of them came from the waits themselves, which held whole queues.

@@ -208,6 +208,26 @@ def one_stream_repeats_nothing(record: Record) -> Iterator[str]:
             given[event.reader].add(event.message)
 
 
+def streams_keep_a_senders_order(record: Record) -> Iterator[str]:
+    """Of what was sent after a reader began, and after the last node was upgraded."""
+    upgraded = max((note.at for note in record.notes if note.kind == "upgrade"), default=0)
+    senders = {it.message: (it.writer, it.node) for it in record.all(Publish) if it.message}
+    began = {stream.reader: stream.end for stream in reversed(record.all(Subscribe)) if stream.status == 200}
+    seen: set[tuple[int, Message]] = set()
+    latest: dict[tuple[int, tuple[int, str]], Message] = {}
+    for delivery in record.all(Delivery):
+        reader, message = delivery.reader, delivery.message
+        if (reader, message) in seen or message not in senders:
+            continue
+        seen.add((reader, message))
+        sent = record.first_sent(message)
+        before = latest.setdefault((reader, senders[message]), message)
+        if sent >= record.first_sent(before):
+            latest[reader, senders[message]] = message
+        elif message < before and sent > max(upgraded, began.get(reader, math.inf)):
+            yield f"{before.id} reached reader {reader} before its sender's {message.id}, which came at {delivery.at:.1f}"
+
+
 CHECKS = [
     three_stores_acknowledge,
     three_disks_hold,
@@ -222,4 +242,5 @@ CHECKS = [
     cursors_miss_nothing,
     streams_miss_nothing,
     one_stream_repeats_nothing,
+    streams_keep_a_senders_order,
 ]

@@ -300,6 +300,13 @@ class Checks(unittest.TestCase):
         self.more.insert(0, replace(self.stream, start=4, end=5))
         self.expect()
 
+    def test_catches_a_stream_that_swaps_one_senders_messages(self) -> None:
+        self.publishes[0] = publish("a", 1.8, FIRST)
+        self.deliveries[:2] = [Delivery(0, 2.2, SECOND), Delivery(0, 2.3, FIRST)]
+        self.expect()
+        self.publishes.insert(2, publish("a", 2, SECOND))
+        self.expect("streams_keep_a_senders_order")
+
     def test_catches_a_forged_signature(self) -> None:
         self.a[3].peers[0]["checkpoint"]["signatures"][HIGH] = SIGNATURES[LOW]
         self.expect("balances_are_countersigned")

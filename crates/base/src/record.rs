@@ -11,15 +11,17 @@
 //!
 //! A record that is kept in a chapter has an *envelope* in front: the byte 3, and the chapter's id.
 //! One that names a [predecessor](Record::predecessor) has the byte 4, the id of its chapter or its topic,
-//! and that key. One that names a [straggler](Record::straggler) has the same with the byte 5.
+//! and a key. One that names a [straggler](Record::after_straggler) has the same with the byte 5.
 //! Its own id leaves the envelope out, so it is the same message wherever it is kept.
+
+use std::time::Duration;
 
 use aws_lc_rs::aead::Nonce;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::attestation::MAX_ATTESTATION;
-use crate::{MessageId, NodeId, Stamp, TopicId, short_hash};
+use crate::{MessageId, NodeId, Predecessor, Stamp, Standing, TopicId, short_hash};
 
 pub const MAX_TOPIC: usize = 255;
 pub const MAX_SENDER: usize = 64;
@@ -115,6 +117,7 @@ impl Record {
     pub fn out_of_chapter(&self) -> Option<Self> {
         let bare = self.topic.is_chapter().then(|| self.bytes.slice_ref(self.bare()))?;
         let record = Self::with_id(self.id(), bare).ok()?;
+        let record = self.named().and_then(|key| record.after(key)).unwrap_or(record);
         (!record.topic.is_chapter() && !record.topic.is_contents()).then_some(record)
     }
 
@@ -123,7 +126,8 @@ impl Record {
         self.naming(WITH_PREDECESSOR, predecessor)
     }
 
-    /// The same with a `straggler`.
+    /// The same with one that was acknowledged without one of its homes. Release 0.4.0 waits for such a
+    /// `straggler`, and for a predecessor only across chapters.
     pub fn after_straggler(&self, straggler: Key) -> Option<Self> {
         self.naming(WITH_STRAGGLER, straggler)
     }
@@ -134,18 +138,16 @@ impl Record {
         Self::with_id(self.id(), bytes.into()).ok()
     }
 
-    /// Its sender's last message, if that is kept in another part of the topic. Nobody has signed this.
-    pub fn predecessor(&self) -> Option<Key> {
-        self.named(WITH_PREDECESSOR)
+    /// One that has no room to say may follow any.
+    pub fn predecessor(&self) -> Option<Predecessor> {
+        let has_room = ENVELOPE + PREDECESSOR + self.bare().len() <= MAX_RECORD;
+        let unknown = Predecessor { id: None, standing: Standing::Open(Duration::MAX) };
+        self.named().map(Predecessor::from).or((!has_room).then_some(unknown))
     }
 
-    /// The same, if that is in this part, and was acknowledged without one of its homes.
-    pub fn straggler(&self) -> Option<Key> {
-        self.named(WITH_STRAGGLER)
-    }
-
-    fn named(&self, kind: u8) -> Option<Key> {
-        (self.bytes[0] == kind).then(|| Key {
+    /// The key in its envelope.
+    pub fn named(&self) -> Option<Key> {
+        matches!(self.bytes[0], WITH_PREDECESSOR | WITH_STRAGGLER).then(|| Key {
             sent_at: Stamp(u64::from_be_bytes(field(&self.bytes, ENVELOPE))),
             id: MessageId(field(&self.bytes, ENVELOPE + size_of::<Stamp>())),
         })

@@ -16,7 +16,7 @@ use bytes::{Bytes, BytesMut};
 use crate::attestation::{self, Attestation, Claim, Hash, MAX_ATTESTATION, MAX_BATCH};
 use crate::record::{HEADER, SIGNED, TAG, UNSIGNED, header, nonce};
 use crate::{Identity, Key, NetworkId, NodeId, Record, RecordError, Stamp, TopicId, short_hash};
-use crate::{MAX_PAYLOAD, MAX_SENDER, MAX_TOPIC};
+use crate::{MAX_PAYLOAD, MAX_SENDER, MAX_TOPIC, Predecessor};
 
 /// A message before sealing.
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +38,7 @@ pub struct Message {
     pub payload: Bytes,
     /// Whether `origin` signed it. If not, anybody who knows the topic may have written it.
     pub verified: bool,
-    /// See [`Record::predecessor`].
-    pub predecessor: Option<Key>,
+    pub predecessor: Option<Predecessor>,
 }
 
 /// A topic's name with the id and key that derive from it. Cheap to clone.
@@ -368,9 +367,9 @@ mod tests {
         let home = topic.seal(draft(b"hello"), &ORIGIN).unwrap();
         for record in [home.clone(), home.in_chapter(topic.id().chapter(b""))] {
             let named = Record::parse(record.after(key).unwrap().bytes().clone()).unwrap();
-            let message = Message { predecessor: Some(key), ..topic.open(&home).unwrap() };
+            let message = Message { predecessor: Some(key.into()), ..topic.open(&home).unwrap() };
             assert_eq!((named.topic(), topic.open(&named)), (record.topic(), Some(message)));
-            assert_eq!(named.out_of_chapter(), record.out_of_chapter());
+            assert_eq!(named.out_of_chapter(), record.out_of_chapter().and(home.after(key)));
         }
         let mut elsewhere = home.after(key).unwrap().bytes().to_vec();
         elsewhere[1] ^= 1;

@@ -50,6 +50,11 @@ pub struct Args {
     /// Draws only these faults.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Has users send runs of messages to one topic, and often leave and resume their streams.
+    // Off by default. It tries a sender's order far harder. It is off because its trials carry five times
+    // the messages. Turn it on after a change to streams. See journal/the-reader-holds-a-sender.md.
+    #[arg(long, conflicts_with_all = ["workload", "turnover"])]
+    chatty: bool,
     /// Removes one safeguard, to show that the checkers notice.
     // Off by default. It shows that the checkers can fail: in 0.1.0 each of four sabotages failed
     // 164 to 300 of 300 seeds. It is off because it breaks the network. Turn it on after changing a
@@ -79,7 +84,7 @@ pub fn run(args: Args) -> Result<()> {
     if turnover {
         return run_trials(seeds, sim::turnover::run);
     }
-    let options = Options { sabotage, faults, trace };
+    let options = Options { sabotage, faults, chatty: args.chatty, trace };
     run_trials(seeds, |seed| trial::run(seed, &options))
 }
 

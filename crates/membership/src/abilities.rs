@@ -13,8 +13,10 @@ pub struct Abilities(pub u64);
 impl Abilities {
     /// It passes bells on, and as a store it rings for watchers.
     pub const BELLS: Self = Self(1);
+    /// It takes a cursor that names the messages which it has passed.
+    pub const CURSORS_AHEAD: Self = Self(1 << 1);
     /// Those of this build.
-    pub const OURS: Self = Self(Self::BELLS.0);
+    pub const OURS: Self = Self(Self::BELLS.0 | Self::CURSORS_AHEAD.0);
     /// The kind of [attribute](Directory::attribute) in which a store lists them.
     pub(crate) const ATTRIBUTE: u8 = 0;
 

@@ -47,6 +47,8 @@ impl Call {
 
     /// Numbers from this one on are the core's own.
     pub const INNER: u64 = 1 << 63;
+    /// Those from this one on are for keeping its streams in order.
+    pub(crate) const ORDER: u64 = Self::INNER + (1 << 62);
     /// For work that no user has asked for.
     pub(crate) const NOBODY: Self = Self { session: 0, number: Self::INNER };
 
@@ -83,6 +85,8 @@ pub enum Command {
     /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far.
     /// Answered by [`Reply::CaughtUp`], unless the subscription ends. Further ones before that share it.
     CatchUp,
+    /// The core's own. The same, but by a read that has yet to begin, however lately the stream has heard.
+    Sweep,
     /// Ends the subscription that was made with the same [`Call`]. Not answered.
     Unsubscribe,
     /// Answered by [`Reply::Status`].

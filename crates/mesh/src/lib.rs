@@ -13,6 +13,7 @@ mod health;
 mod keeper;
 mod link;
 mod machine;
+mod order;
 mod overlay;
 mod refusals;
 mod slots;

@@ -8,7 +8,7 @@ const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
     &["refusals"],
     &["api"],
-    &["machine", "calls", "turns"],
+    &["machine", "calls", "order", "turns"],
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],

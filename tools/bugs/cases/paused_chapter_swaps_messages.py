@@ -1,8 +1,8 @@
 """A stream keeps the order of a sender who waits for each acknowledgement, also across chapters (P73).
 
 Nine stores, and a topic that has gone on in a chapter. The reader's node loses its packets for a moment, while Ada's "1"
-is acknowledged. The three stores that hold it are then paused, and Ada's "2" goes to other keepers. The stream waits 5 s
-for the predecessor, and then gives "2". It gives "1" when the three go on.
+is acknowledged. The three stores that hold it are then paused, and Ada's "2" goes to other keepers. The stream must hold "2"
+until the three go on.
 
 --control lets them go on as soon as "2" is acknowledged.
 """

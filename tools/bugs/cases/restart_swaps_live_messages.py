@@ -1,8 +1,8 @@
 """A stream keeps the order of a sender who waits for each acknowledgement, through one node (P73).
 
 Five stores. One is cut off for 1.2 s from all but the reader's node. Meanwhile Ada's "1" is acknowledged by three others.
-Her node is restarted, and can reach that store again, and she sends "2". Only in memory did her node know that "1" is a
-straggler, so "2" does not name it. Streams whose root is that store give "2" first.
+Her node is restarted, and can reach that store again, and she sends "2". Her node has forgotten "1", and
+streams whose root is that store get "2" first.
 
 --crash kills her node instead of stopping it. --control leaves it running.
 """

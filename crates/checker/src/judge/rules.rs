@@ -49,6 +49,27 @@ pub fn repeat<Stream: PartialEq>(last: Stream, stream: Stream) -> Result<(), Vio
     (last != stream).then_some(()).ok_or(Violation::DeliveredTwice)
 }
 
+/// One of a sender's messages, by the times at which its node was given it.
+#[derive(Clone, Copy, Debug)]
+pub struct Tries<Time> {
+    pub key: Key,
+    pub first: Time,
+    /// That of the first try which was acknowledged.
+    pub acknowledged: Option<Time>,
+}
+
+/// Two of one sender's messages that a reader was `given` in the wrong order, as they came. One that was
+/// stamped earlier comes first, if its acknowledged try began before the other's first.
+pub fn swap<Time: Ord>(given: &[Tries<Time>]) -> Option<[Key; 2]> {
+    given.iter().enumerate().find_map(|(at, late)| {
+        let acknowledged = late.acknowledged.as_ref()?;
+        let early = given[..at]
+            .iter()
+            .find(|it| late.key.sent_at < it.key.sent_at && *acknowledged < it.first)?;
+        Some([early.key, late.key])
+    })
+}
+
 /// A backward page of history that is in order, and no longer than was asked.
 pub struct Page<'a> {
     messages: &'a [Seen<'a>],

@@ -52,6 +52,8 @@ pub enum Violation {
     EarlyExpiry,
     #[error("following forward cursors missed an acknowledged message")]
     HoleInCursor,
+    #[error("a stream gave a message before an earlier one of the same sender")]
+    Swapped,
     #[error("a reader heard that messages may have expired, though none could have")]
     VainExpiry,
     #[error("a stream was long without a message, and did not say that it was held up")]

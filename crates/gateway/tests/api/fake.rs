@@ -255,6 +255,7 @@ impl Core {
             }
             Command::TestAddress | Command::Ping => return,
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
+            Command::Sweep => unreachable!("only the core sweeps"),
         };
         self.replies.push((call, reply));
     }

@@ -21,7 +21,7 @@ fn checked(topic: TopicId, body: &[u8]) -> String {
 /// The bodies of a cursor's parts. If there are several, the first is a bookmark's head.
 fn parts(cursor: &Cursor) -> Vec<Vec<u8>> {
     let body = |part| BASE64.decode(part).map(|it| it[..it.len() - CHECKSUM].into()).unwrap();
-    cursor.encode().split('.').map(body).collect()
+    cursor.encode().split('~').next().unwrap().split('.').map(body).collect()
 }
 
 /// Made of changed parts of `known` ones.
@@ -49,6 +49,16 @@ fn forged_cursor(rng: &mut Rng, topic: TopicId, known: &[Cursor], ids: &[TopicId
         let places = named.into_iter().map(|id| place(rng, id));
         let all = [checked(topic.contents(), &head), text].into_iter().chain(places);
         text = Vec::from_iter(all).join(".");
+    }
+    // It has passed some messages: in a run that ends with one that a known cursor has reached.
+    if rng.u8(..4) == 0 {
+        let (last, count) = (model.last_key().id, rng.u32(..3) << rng.u32(..31));
+        let names = codec::encode(&(
+            [(last.prefix().to_be_bytes(), count)].as_slice(),
+            last.0,
+            rng.u64(..=4096),
+        ));
+        text = [text, place(rng, topic), checked(topic, &names)].join("~");
     }
     Cursor::decode(&text, topic).unwrap()
 }

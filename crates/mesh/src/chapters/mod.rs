@@ -12,13 +12,11 @@
 //! | [`strays`] | brings home what a failed publish has left in a chapter |
 //! | [`imports`] | and what an operator has on a stopped store's disk |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
-//! | [`order`] | keeps a sender's order across them |
 
 mod book;
 mod calls;
 mod contents;
 mod imports;
-mod order;
 mod page;
 mod planner;
 mod read_position;
@@ -42,6 +40,7 @@ use self::writes::Writes;
 use crate::api::{Call, Command, DEADLINE, Page, Reply, Start};
 use crate::client::{Outset, Unplaced};
 use crate::keeper::Alarm;
+use crate::order::Senders;
 use crate::streams::{Archivist, Handover};
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Finding, Question};
@@ -102,15 +101,13 @@ impl Chapters {
         }
     }
 
-    /// Goes on from an earlier run's [`Self::save_senders`].
-    pub fn with_senders(mut self, now: Now, saved: Option<Vec<u8>>) -> Self {
-        saved.inspect(|it| self.writes.senders.resume(now, it));
-        self
+    /// They are here since what a record names depends on the part that it goes to.
+    pub fn senders(&self) -> &Senders {
+        &self.writes.senders
     }
 
-    /// What keeps its users' order over a stop.
-    pub fn save_senders(&self, now: Now) -> Option<Vec<u8>> {
-        self.writes.senders.save(now)
+    pub fn senders_mut(&mut self) -> &mut Senders {
+        &mut self.writes.senders
     }
 
     /// Returns what the parts below are to do with a user's command, if anything.
@@ -123,8 +120,10 @@ impl Chapters {
         let now = cx.now;
         match command {
             Command::Publish(record) => {
-                let (topic, placed) = (record.topic(), self.place(cx, call, record));
-                Some(Command::Publish(self.writes.senders.send(call, topic, placed)))
+                let has_chapters = self.books.contains_key(&record.topic());
+                self.senders_mut().begin(now.instant, call, &record, has_chapters);
+                let placed = self.place(cx, call, record);
+                Some(Command::Publish(self.senders_mut().envelop(now.instant, call, placed)))
             }
             Command::History { topic, start, limit, max_bytes, partial } => {
                 let deadline = now.instant + DEADLINE;
@@ -156,8 +155,8 @@ impl Chapters {
                 }
                 None
             }
-            Command::CatchUp if let Some(stream) = self.streams.get_mut(&call) => {
-                stream.catch_up(now.instant, &mut self.calls);
+            Command::CatchUp | Command::Sweep if let Some(stream) = self.streams.get_mut(&call) => {
+                stream.catch_up(now.instant, &mut self.calls, matches!(command, Command::Sweep));
                 self.advance_stream(now.instant, call);
                 None
             }
@@ -182,7 +181,7 @@ impl Chapters {
     /// Returns what the user is to hear of a reply from the parts below, if anything.
     pub fn handle_reply(&mut self, cx: &Context, call: Call, reply: Reply) -> Option<Reply> {
         let now = cx.now.instant;
-        if call.number >= Call::INNER {
+        if (Call::INNER..Call::ORDER).contains(&call.number) {
             let is_over =
                 matches!(reply, Reply::Page(_) | Reply::Published(_) | Reply::Subscribed(Err(_)));
             match (self.calls.purpose(call, is_over)?, reply) {
@@ -212,16 +211,11 @@ impl Chapters {
             Reply::Published(result) => {
                 let Self { writes, books, calls, .. } = self;
                 let result = writes.on_published(now, (books, calls), call, result)?;
-                match &result {
-                    Ok(published) => {
-                        let lacks_a_home = |part: TopicId| {
-                            let keepers = &cx.directory.group(part.prefix()).keepers;
-                            !keepers.iter().take(COPIES).all(|it| published.copies.contains(it))
-                        };
-                        let has_chapters = |topic| books.contains_key(&topic);
-                        writes.senders.on_acknowledged(now, call, lacks_a_home, has_chapters)
-                    }
-                    Err(_) => writes.senders.on_refused(call),
+                if let Ok(published) = &result {
+                    writes.senders.on_acknowledged(now, call, |part| {
+                        let keepers = &cx.directory.group(part.prefix()).keepers;
+                        !keepers.iter().take(COPIES).all(|it| published.copies.contains(it))
+                    });
                 }
                 Some(Reply::Published(result))
             }

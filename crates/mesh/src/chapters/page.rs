@@ -408,6 +408,8 @@ impl Spanning {
             let older = || self.boundary(book, (before, self.past(book, Some(before))), false);
             page.older = (before > Key::MIN).then(|| older().cursor());
         } else {
+            let newest = entries.first().map(|it| self.parts[it.1].signs).unwrap_or_default();
+            (page.signs.age, page.signs.clock) = (newest.age, newest.clock);
             let alike = entries.chunk_by(|a, b| a.0 == b.0).rev();
             let found = alike.filter_map(|it| it.iter().find_map(|it| self.message(book, it)));
             page.messages = found.cloned().collect();

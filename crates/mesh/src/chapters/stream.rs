@@ -3,14 +3,12 @@
 //! It reads whole pages until it has caught up. It then follows the home, the contents and each open
 //! chapter as ordinary subscriptions, its *legs*. A chapter that closes is read to its end, and dropped.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
 use super::calls::{Action, Calls, Purpose};
-use super::order::Order;
 use super::page::{Request, is_final};
 use super::read_position::{ReadPosition, edge};
 use crate::api::{
@@ -32,7 +30,6 @@ pub struct Stream {
     place: Option<ReadPosition>,
     stage: Stage,
     given: Given,
-    order: Order,
     may_repeat: bool,
     is_answered: bool,
     /// When it subscribed.
@@ -55,6 +52,8 @@ pub struct Stream {
     current_until: Instant,
     /// By when it must say that it is.
     awaited: Option<Instant>,
+    /// Each leg must then [sweep](Command::Sweep).
+    must_sweep: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,9 +76,6 @@ struct Leg {
     asked: Option<Instant>,
     trouble: Option<Refusal>,
     headway: Headway,
-    /// Its replies since one that has overtaken a [predecessor](super::order), and when each came.
-    waiting: VecDeque<(Instant, Reply)>,
-    waiting_bytes: usize,
     currency: Currency,
 }
 
@@ -115,7 +111,6 @@ impl Stream {
             place,
             stage,
             given,
-            order: Order::default(),
             may_repeat,
             is_answered,
             asked: handover.asked,
@@ -129,6 +124,7 @@ impl Stream {
             outsets,
             current_until: Instant(0),
             awaited: handover.awaited,
+            must_sweep: false,
         };
         if handover.owes_page {
             stream.answer(calls);
@@ -146,9 +142,10 @@ impl Stream {
     }
 
     /// Its legs are asked as it [advances](Self::advance).
-    pub fn catch_up(&mut self, now: Instant, calls: &mut Calls) {
+    pub fn catch_up(&mut self, now: Instant, calls: &mut Calls, must_sweep: bool) {
+        self.must_sweep = must_sweep || self.must_sweep && self.awaited.is_some();
         self.awaited = Some(now + DEADLINE);
-        if now < self.current_until {
+        if now < self.current_until && !self.must_sweep {
             return self.end_wait(calls, Ok(()));
         }
         self.legs.values_mut().for_each(|leg| leg.currency = Currency::Unknown);
@@ -195,7 +192,6 @@ impl Stream {
                 self.tell(calls, self.told.or(Some(Refusal::Unreachable)))
             }
             Stage::Live => {
-                self.release(now, calls, book)?;
                 self.tend_legs(now, calls, book)?;
                 self.tell_of_legs(now, calls);
             }
@@ -239,7 +235,6 @@ impl Stream {
         if self.place.is_none() {
             return self.begin(now, calls, page);
         }
-        self.cut_for_order(now, &mut page);
         // On a quiet topic it gets no other cursor, and this one must not grow old.
         if page.finds_nothing_unread() {
             self.place().catch_up(page.newer.unread_since);
@@ -304,23 +299,9 @@ impl Stream {
         let place = ReadPosition::of(page.newer).without_rewind();
         let read = place.parts().filter(|it| it.marks.len() >= COPIES);
         self.outsets = read.map(|it| (it.topic, Outset::at(it))).collect();
-        self.order.begin(place.through());
         (self.place, self.stage, self.current_until) = (Some(place), Stage::Live, now + CURRENT);
         self.answer(calls);
         Ok(())
-    }
-
-    /// A page's parts are not read at one moment. So it may lack a predecessor, which the next will have.
-    fn cut_for_order(&mut self, now: Instant, page: &mut Page) {
-        let through = self.place().through();
-        self.order.begin(through);
-        let early = self.order.first_early(now, &self.given, &page.messages);
-        if let Some(at) = early.filter(|_| page.complete && self.order.take_reread()) {
-            page.messages.truncate(at);
-            page.cursors.truncate(at);
-            page.newer = page.cursors.last().cloned().unwrap_or_else(|| self.place().cursor());
-            page.more = true;
-        }
     }
 
     /// Takes a reply to the leg for `part`.
@@ -332,35 +313,11 @@ impl Stream {
         part: TopicId,
         reply: Reply,
     ) -> Outcome {
-        let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
         let reply = match reply {
             Reply::Again { .. } if part.is_contents() => return Ok(()),
             Reply::Again { event, .. } => Reply::Event(event),
             other => other,
         };
-        leg.waiting_bytes += size(&reply);
-        leg.waiting.push_back((now, reply));
-        self.release(now, calls, book)
-    }
-
-    /// Takes the legs' replies that need not wait.
-    fn release(&mut self, now: Instant, calls: &mut Calls, book: &mut Book) -> Outcome {
-        loop {
-            let Self { legs, order, given, .. } = self;
-            let next = legs.iter_mut().find_map(|it| Some((*it.0, it.1.next(now, order, given)?)));
-            let Some((part, reply)) = next else { return Ok(()) };
-            self.take_reply(now, calls, book, part, reply)?;
-        }
-    }
-
-    fn take_reply(
-        &mut self,
-        now: Instant,
-        calls: &mut Calls,
-        book: &mut Book,
-        part: TopicId,
-        reply: Reply,
-    ) -> Outcome {
         let has_news = matches!(&reply, Reply::Page(Ok(page)) if self.has_news(page));
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
         let is_first = leg.asked.take_if(|_| !matches!(reply, Reply::CaughtUp(_))).is_some();
@@ -472,7 +429,7 @@ impl Stream {
                 State::Due(at) if at <= now || is_wanted => {}
                 State::Following(call) if is_past => calls.cancel(call),
                 State::Following(_) if is_wanted => {
-                    leg.catch_up(calls);
+                    leg.catch_up(calls, self.must_sweep);
                     continue;
                 }
                 _ => continue,
@@ -480,7 +437,6 @@ impl Stream {
             let topic = if id.is_contents() { Topic::contents(id) } else { self.topic.part(id) };
             let purpose = Purpose::Leg { stream: self.call, part: id };
             leg.from.clone_from(&after);
-            (leg.waiting, leg.waiting_bytes) = Default::default();
             leg.asked.get_or_insert(now);
             leg.state = if is_past {
                 let (start, limit, max_bytes) = (Start::After(after), MAX_PAGE, usize::MAX);
@@ -494,7 +450,7 @@ impl Stream {
                 State::Following(call)
             };
             if self.awaited.is_some() && leg.currency != Currency::CaughtUp {
-                leg.catch_up(calls);
+                leg.catch_up(calls, self.must_sweep);
             }
         }
         if has_lost {
@@ -534,11 +490,9 @@ impl Stream {
     }
 
     fn are_legs_live(&self) -> bool {
-        self.legs.values().all(|leg| {
-            leg.trouble.is_none()
-                && leg.waiting.is_empty()
-                && matches!(leg.state, State::Following(_))
-        })
+        self.legs
+            .values()
+            .all(|leg| leg.trouble.is_none() && matches!(leg.state, State::Following(_)))
     }
 
     fn pass_on(&mut self, calls: &mut Calls, novelty: Novelty, event: Event) {
@@ -604,41 +558,20 @@ impl Stream {
     }
 }
 
-fn messages(reply: &Reply) -> &[Message] {
-    match reply {
-        Reply::Event(event) => std::slice::from_ref(&event.message),
-        Reply::Page(Ok(page)) => &page.messages,
-        _ => &[],
-    }
-}
-
-fn size(reply: &Reply) -> usize {
-    messages(reply).iter().map(|it| size_of::<Event>() + it.payload.len()).sum()
-}
-
 impl Leg {
     fn new(now: Instant, from: Cursor) -> Self {
-        let (asked, trouble, headway, waiting, waiting_bytes, currency) = Default::default();
+        let (asked, trouble, headway, currency) = Default::default();
         let state = State::Due(now);
-        Self { state, from, asked, trouble, headway, waiting, waiting_bytes, currency }
+        Self { state, from, asked, trouble, headway, currency }
     }
 
     /// One that drains must only just have asked for its page.
-    fn catch_up(&mut self, calls: &mut Calls) {
+    fn catch_up(&mut self, calls: &mut Calls, must_sweep: bool) {
         self.currency = Currency::Asked;
         if let State::Following(call) = self.state {
-            calls.push(Action::Command(call, Command::CatchUp));
+            let command = if must_sweep { Command::Sweep } else { Command::CatchUp };
+            calls.push(Action::Command(call, command));
         }
-    }
-
-    /// Its oldest reply, unless that must wait.
-    fn next(&mut self, now: Instant, order: &mut Order, given: &Given) -> Option<Reply> {
-        let (_, reply) = self.waiting.pop_front_if(|(since, reply)| {
-            order.first_early(now, given, messages(reply)).is_none()
-                || !order.waits_on(now, *since, self.waiting_bytes)
-        })?;
-        self.waiting_bytes -= size(&reply);
-        Some(reply)
     }
 
     fn trouble(&self, now: Instant) -> Option<Refusal> {

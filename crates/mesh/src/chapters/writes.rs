@@ -7,10 +7,10 @@ use membership::Directory;
 
 use super::book::{Book, Chapter};
 use super::calls::{Action, Calls};
-use super::order::Senders;
 use super::strays::{Closing, Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
+use crate::order::Senders;
 use crate::wire::chapter::MARGIN;
 
 /// A chapter that has failed a publish gets no other for this long.
@@ -84,7 +84,8 @@ impl Writes {
         if is_late || result.is_err() {
             let is_for_load = result.as_ref().is_err_and(|it| it.is_for_load());
             let note = if is_for_load { Note::Deferred } else { Note::Due };
-            self.strays.add((call, &record), target, deadline, note);
+            let at_home = self.senders.envelop(now, call, record.clone());
+            self.strays.add((call, &at_home), target, deadline, note);
         }
         let (reason, until) = match result {
             Ok(_) if is_late => (Refusal::StaleView, Instant::MAX),
@@ -100,7 +101,7 @@ impl Writes {
         if now >= deadline {
             return Some(Err(reason));
         }
-        let record = self.senders.send(call, record.topic(), record);
+        let record = self.senders.envelop(now, call, record);
         calls.push(Action::Republish { call, record, deadline });
         None
     }
@@ -129,10 +130,9 @@ impl Writes {
                 self.place(now, (book, directory), (call, &record), deadline)
             };
             if let Some(placed) = placed {
-                let record = self.senders.send(call, book.topic, placed);
+                let record = self.senders.envelop(now, call, placed);
                 calls.push(Action::Republish { call, record, deadline });
             } else {
-                self.senders.on_refused(call);
                 calls.reply(call, Reply::Published(Err(reason)));
             }
         }
@@ -144,7 +144,6 @@ impl Writes {
         {
             let reason =
                 if late.reason == Refusal::Full { late.reason } else { Refusal::Unreachable };
-            self.senders.on_refused(late.call);
             calls.reply(late.call, Reply::Published(Err(reason)));
         }
         self.senders.tick(now);

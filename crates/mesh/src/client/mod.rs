@@ -32,6 +32,7 @@ pub use self::quorum::read_quorum;
 use self::retries::{Retries, Retry};
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
 use crate::machine::{LinkId, Sealed};
+use crate::order::Senders;
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::cursor::Marks;
@@ -51,6 +52,7 @@ pub struct Context<'a> {
     pub transfer: &'a mut Transfer,
     pub identity: &'a Identity,
     pub keys: &'a mut KeyCache,
+    pub senders: &'a Senders,
 }
 
 impl Context<'_> {

@@ -22,16 +22,20 @@ impl Core {
         let now = self.now.instant;
         if let Command::Retry(record) = command {
             self.client.announce_retry(now, &record);
+            self.chapters.senders_mut().note_retry(call);
             return self.on_user_command(call, Command::Publish(record));
         }
         self.calls.on_command(call, &command);
-        let command = match command {
-            Command::PublishInTurn(record) => return self.turns.add(now, call, record),
+        match command {
+            Command::PublishInTurn(record) => self.turns.add(now, call, record),
             Command::Publish(record) if self.turns.has_waiting(call, record.topic()) => {
-                return self.turns.add(now, call, record);
+                self.turns.add(now, call, record)
             }
-            other => other,
-        };
+            other => self.order_on_command(call, other),
+        }
+    }
+
+    pub(super) fn chapters_on_command(&mut self, call: Call, command: Command) {
         let (chapters, cx) = self.chapters();
         if let Some(command) = chapters.handle_command(&cx, call, command) {
             self.on_command(call, command);
@@ -41,14 +45,14 @@ impl Core {
     pub(super) fn reply(&mut self, call: Call, reply: Reply) {
         let (chapters, cx) = self.chapters();
         if let Some(reply) = chapters.handle_reply(&cx, call, reply) {
-            self.reply_to_user(call, reply);
+            self.order_on_reply(call, reply);
         }
     }
 
     pub(super) fn chapters_step(&mut self) -> bool {
         let Some(action) = self.chapters.poll(self.now.instant) else { return false };
         match action {
-            Action::Reply(call, reply) => self.reply_to_user(call, reply),
+            Action::Reply(call, reply) => self.order_on_reply(call, reply),
             Action::Command(call, command) => self.on_command(call, command),
             Action::Outset(call, outset) => self.streams.set_outset(call, outset),
             Action::Republish { call, record, deadline } => {
@@ -70,16 +74,17 @@ impl Core {
     pub(super) fn calls_tick(&mut self) {
         for (call, owed) in self.calls.tick() {
             self.out.push(Output::Lapsed(call));
-            self.reply_to_user(call, owed.refusal(Refusal::Unreachable));
+            self.order_on_reply(call, owed.refusal(Refusal::Unreachable));
             if owed != Owed::Published {
                 self.on_user_command(call, Command::Unsubscribe);
             }
         }
     }
 
-    fn reply_to_user(&mut self, call: Call, mut reply: Reply) {
+    pub(super) fn reply_to_user(&mut self, call: Call, mut reply: Reply) {
         if let Reply::Published(_) = reply {
             self.turns.on_answered(call);
+            self.chapters.senders_mut().on_refused(call);
         }
         if self.calls.on_reply(call, &reply) {
             self.ledger_on_reply(&mut reply);

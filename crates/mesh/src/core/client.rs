@@ -23,7 +23,8 @@ impl Core {
         let informed = self.is_informed();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
-        let cx = Context { id: *id, wall: now.wall, informed, net, transfer, identity, keys };
+        let (id, wall, senders) = (*id, now.wall, self.chapters.senders());
+        let cx = Context { id, wall, informed, net, transfer, identity, keys, senders };
         (&mut self.client, cx, (&self.streams, &self.chapters))
     }
 

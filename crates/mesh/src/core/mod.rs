@@ -12,6 +12,7 @@ mod frames;
 mod gossip;
 mod keeper;
 mod ledger;
+mod order;
 mod overlay;
 mod saved;
 mod status;
@@ -40,6 +41,7 @@ use crate::keeper::Keeper;
 use crate::keeper::auditor::Auditor;
 use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
+use crate::order::{Order, Senders};
 use crate::overlay::Overlay;
 use crate::overlay::twin::Twin;
 use crate::standstill::Standstill;
@@ -80,6 +82,7 @@ pub struct Core {
     bells: Bells,
     streams: Streams,
     chapters: Chapters,
+    order: Order,
     calls: OpenCalls,
     turns: Turns,
 
@@ -109,6 +112,7 @@ impl Machine for Core {
             .min(self.client_next_wake())
             .min(self.bells.next_wake())
             .min(self.streams_next_wake())
+            .min(self.order.next_wake())
     }
 }
 
@@ -116,6 +120,7 @@ impl Core {
     pub fn new(setup: Setup, now: Now) -> Self {
         let Setup { identity, charter, .. } = setup;
         let (id, mut saved) = (identity.id(), Saved(setup.saved));
+        let restarted = (!saved.0.is_empty()).then_some(now.instant);
         let mut ledger = Ledger::new(
             setup.ledger,
             identity.clone(),
@@ -199,8 +204,8 @@ impl Core {
             bells,
             streams: Streams::default(),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
-                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1))
-                .with_senders(now, saved.take_one(Shelf::Senders)),
+                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
+            order: Order::new(setup.seed),
             calls: OpenCalls::default(),
             turns: Turns::default(),
 
@@ -208,6 +213,12 @@ impl Core {
             out: Vec::new(),
         };
         saved.take(Shelf::Voided).iter().for_each(|it| core.save(Shelf::Voided, &it.0, None));
+        *core.chapters.senders_mut() = Senders::new(restarted);
+        if let Some(note) = saved.take_one(Shelf::Senders) {
+            // After a crash it would name messages that are no longer the last.
+            core.save(Shelf::Senders, &[], None);
+            core.chapters.senders_mut().resume(now, &note);
+        }
         core.overlay(Overlay::on_directory);
         core.twin.handle_start(now.instant, core.gossip.directory());
         core
@@ -237,8 +248,8 @@ impl Core {
             Input::Stop => {
                 self.ledger.allowances_mut().save_all(now);
                 self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now));
-                if let Some(senders) = self.chapters.save_senders(self.now) {
-                    self.save(Shelf::Senders, &[], Some(senders));
+                if let Some(note) = self.chapters.senders().save(self.now) {
+                    self.save(Shelf::Senders, &[], Some(note));
                 }
             }
             Input::LinkUp { link, peer, address, dialed } => {
@@ -326,6 +337,7 @@ impl Core {
             | Command::More { .. }
             | Command::Listen { .. }
             | Command::CatchUp
+            | Command::Sweep
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),
@@ -369,6 +381,7 @@ impl Core {
     }
 
     fn on_wake(&mut self) {
+        self.order_wake();
         self.turns_wake();
         self.client_wake();
         self.streams_wake();
@@ -391,6 +404,7 @@ impl Core {
             self.bells.tick();
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
+            self.order_tick();
             self.turns_tick();
             self.calls_tick();
             self.overlay_tick();

@@ -107,7 +107,8 @@ impl Streams {
             Command::More { limit, max_bytes } => {
                 self.followers.read_backlog(cx, call, (limit, max_bytes))
             }
-            Command::CatchUp => self.followers.catch_up(cx, call),
+            Command::CatchUp => self.followers.catch_up(cx, call, false),
+            Command::Sweep => self.followers.catch_up(cx, call, true),
             Command::Unsubscribe => self.followers.remove(call),
             _ => debug_assert!(false, "not a command for a stream"),
         }

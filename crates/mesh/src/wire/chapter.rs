@@ -123,6 +123,8 @@ pub struct Signs {
     pub(crate) paces: [(Stamp, Pace); GROUP],
     /// The least [`Finding::earliest`] of all rounds.
     pub(crate) earliest: Option<Stamp>,
+    /// For a page of one message that is read backwards: each keeper that has it has had it for so long.
+    pub(crate) age: Option<Duration>,
 }
 
 impl Signs {
@@ -136,6 +138,8 @@ impl Signs {
         self.has_chapters |= findings.clone().any(|it| it.has_chapters);
         self.clock = middle(findings.clone().map(|it| it.position)).unwrap_or_default();
         self.earliest = findings.clone().map(|it| it.earliest).chain(self.earliest).min();
+        let ages = findings.clone().map(|it| it.position - it.earliest).filter(|it| !it.is_zero());
+        self.age = ages.chain(self.age).min();
         let mut paces = findings.clone().filter_map(|it| Some((it.position, it.pace?)));
         self.paces = std::array::from_fn(|_| paces.next().unwrap_or_default());
         let reaches = findings.flat_map(|it| it.reach);

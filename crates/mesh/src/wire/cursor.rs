@@ -11,6 +11,7 @@
 //!
 //! A read of too few keepers moves a cursor on, but [counts for nothing](Cursor::doubted).
 
+mod ahead;
 mod marks;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ use store::Expired;
 use super::chapter::{Bookmark, JOINT};
 use super::digest::Digest;
 use super::reading::Finding;
+pub(crate) use ahead::{Ahead, Passed};
 pub(crate) use marks::Panel;
 pub use marks::{Marks, Name};
 
@@ -65,6 +67,8 @@ pub struct Cursor {
     pub(crate) among_few: Option<Stamp>,
     /// For a topic with chapters. The other fields, but for `unread_since`, are then about its home alone.
     pub(crate) bookmark: Option<Box<Bookmark>>,
+    /// Only from and for the part that keeps senders' order.
+    pub(crate) ahead: Option<Box<Ahead>>,
 }
 
 /// What lies beyond `key` was read from too few keepers. Enough of them start again from there.
@@ -115,6 +119,7 @@ impl Cursor {
             unread_since,
             among_few: None,
             bookmark: None,
+            ahead: None,
         }
     }
 
@@ -169,6 +174,7 @@ impl Cursor {
             marks: self.marks.clone(),
             rewind: self.rewind.clone(),
             bookmark: None,
+            ahead: None,
             ..*self
         }
     }
@@ -224,7 +230,10 @@ impl Cursor {
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
-        self.bookmark.as_ref().map_or_else(|| self.encode_place(), |it| it.encode(self))
+        let mut text =
+            self.bookmark.as_ref().map_or_else(|| self.encode_place(), |it| it.encode(self));
+        text.extend(self.ahead.as_ref().filter(|it| it.can_be_found()).map(|it| it.encode()));
+        text
     }
 
     pub(crate) fn encode_place(&self) -> String {
@@ -254,7 +263,10 @@ impl Cursor {
     }
 
     pub fn decode(text: &str, topic: TopicId) -> Result<Self, CursorError> {
-        if text.contains(JOINT) {
+        if let Some((behind, ahead)) = text.split_once(ahead::JOINT) {
+            let ahead = Some(Ahead::decode(ahead, topic)?.into());
+            return Ok(Self { ahead, ..Self::decode(behind, topic)? });
+        } else if text.contains(JOINT) {
             return Bookmark::decode(text, topic);
         }
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| CursorError)?;

@@ -44,8 +44,7 @@ impl Subject {
         let (kind, hash) = match work {
             // A record's id leaves out its envelope.
             Work::Store(bundle) if bundle.iter().any(|it| it.bare().len() < it.bytes().len()) => {
-                let place =
-                    |it: &Record| (it.topic(), it.id(), it.predecessor().or(it.straggler()));
+                let place = |it: &Record| (it.topic(), it.id(), it.named());
                 let places: Vec<_> = bundle.iter().map(place).collect();
                 (2 + 4 * u8::from(bundle.is_carried()), short_hash(&codec::encode(&places)))
             }

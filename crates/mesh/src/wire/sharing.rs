@@ -16,7 +16,7 @@ impl Cursor {
         if self.at_end && self.bookmark.is_none() {
             self.unread_since = Stamp(0);
         }
-        self
+        self.into_decoded()
     }
 
     /// Whether its reader has had all that lies behind `other`, and nothing beyond its key. A stream
@@ -35,6 +35,8 @@ impl Cursor {
             _ => false,
         };
         self.last_key() == other.last_key()
+            && self.ahead.is_none()
+            && other.ahead.is_none()
             && chapters_agree()
             && other.parts().all(|part| self.parts().any(|it| it.covers_part(part)))
     }
@@ -64,7 +66,28 @@ impl Cursor {
                     && (part.at_end || it.through == part.through)
             })
         };
-        !self.parts().all(has_stood) && !self.parts().any(|it| it.lone.has_lapsed)
+        let has_moved = self.ahead != before.ahead || !self.parts().all(has_stood);
+        has_moved && !self.parts().any(|it| it.lone.has_lapsed)
+    }
+
+    /// Whether it is that of a message which has come live, and not in a backlog.
+    pub(crate) fn is_at_end(&self) -> bool {
+        self.bookmark.as_ref().map_or(self.at_end, |it| it.at_end) && self.lap_covers().is_none()
+    }
+
+    /// Whether some message behind it was on only one of the keepers that were read.
+    pub(crate) fn has_lone(&self) -> bool {
+        self.parts().any(|it| !it.lone.is_empty())
+    }
+
+    /// Whether the read that gave it may have passed messages over.
+    pub(crate) fn has_broken_lap(&self) -> bool {
+        self.parts().any(|it| it.lap.as_ref().is_some_and(|lap| lap.marks.are_broken()))
+    }
+
+    /// How far all its laps cover, if any is under way.
+    pub(crate) fn lap_covers(&self) -> Option<Stamp> {
+        self.parts().filter_map(|it| Some(it.lap.as_ref()?.marks.covered())).min()
     }
 
     /// The cursors of the home, and of each chapter that it names.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use base::{Instant, Key, Map, Message, MessageId, Refusal, Set, Topic};
+use checker::rules::Tries;
 use checker::{Seen, Violation, rules};
 use mesh::{Call, Cursor};
 
@@ -16,6 +17,8 @@ pub(super) struct Channel {
     pub acknowledged: Vec<(Key, Instant)>,
     /// Those that were never acknowledged, and that the healed network's history has all the same.
     pub appeared: Vec<(Key, Instant)>,
+    /// Each message's node, and the calls of its tries.
+    pub tries: Map<MessageId, (Node, Tries<Call>)>,
     pub readers: Vec<Reader>,
     /// Why a poller's last page that had to be complete was refused, if it was.
     pub refusal: Option<Refusal>,
@@ -37,6 +40,8 @@ pub(super) struct Reader {
     pub whims: u8,
     /// The last of its streams that gave each message.
     pub streamed: Map<MessageId, Call>,
+    /// What those gave, less repeats and what was sent before the first began.
+    pub news: Set<MessageId>,
     /// When it was last told that messages may have expired unread.
     pub warned: Instant,
     /// When it next asks. Never, while a call is open.
@@ -52,10 +57,10 @@ impl Reader {
 impl Channel {
     /// `cursor` must lie before every message.
     pub fn new(topic: Topic, cursor: Cursor, streams: usize) -> Self {
-        let (sent, acknowledged, appeared) = Default::default();
+        let (sent, acknowledged, appeared, tries) = Default::default();
         let mut readers = vec![Reader { cursor: Some(cursor), ..Reader::default() }; 1 + streams];
         readers[0].polls = true;
-        Self { topic, sent, acknowledged, appeared, readers, refusal: None }
+        Self { topic, sent, acknowledged, appeared, tries, readers, refusal: None }
     }
 
     /// The acknowledged messages that cannot have expired by `at`.
@@ -93,12 +98,29 @@ impl Channel {
         (node, at): (Node, Instant),
         findings: &mut Findings,
     ) {
-        if let Some(last) = self.readers[reader].streamed.insert(id, stream)
+        let Reader { seen, excused, streamed, news, .. } = &mut self.readers[reader];
+        if !seen.contains(&id) && !excused.contains(&id) {
+            news.insert(id);
+        }
+        if let Some(last) = streamed.insert(id, stream)
             && let Err(violation) = rules::repeat(last, stream)
         {
             findings.breach(violation, at, format!("{id:?} through {node}"));
         }
         self.show(reader, id, at, findings);
+    }
+
+    /// Describes two of a sender's messages that some reader's streams have swapped.
+    pub fn swap(&self) -> Option<String> {
+        self.readers.iter().enumerate().find_map(|(number, reader)| {
+            let mut senders: Map<Node, Vec<_>> = Map::default();
+            for &(node, tries) in reader.news.iter().filter_map(|id| self.tries.get(id)) {
+                senders.entry(node).or_default().push(tries);
+            }
+            let (node, swap) = senders.iter().find_map(|it| Some((it.0, rules::swap(it.1)?)))?;
+            let ([early, late], name) = (swap.map(|it| it.id), self.topic.name());
+            Some(format!("reader {number} of {name} got {node}'s {early:?} before {late:?}"))
+        })
     }
 
     /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
@@ -174,5 +196,27 @@ mod tests {
             findings.breaches.contains_key(&Violation::DeliveredTwice)
         });
         assert_eq!(are_wrong, [false, false, true]);
+    }
+
+    #[test]
+    fn a_trial_lets_a_message_pass_only_another_senders_or_one_whose_try_had_failed() {
+        let topic = Topic::new("t").unwrap();
+        let page = World::running(Settings::default()).page(Node(0), &topic, Start::Latest, 1);
+        let (cursor, call) = (page.unwrap().newer, |number| Call { session: 0, number });
+        let is_swap = |(order, node, acknowledged): ([u8; 2], u32, Option<u64>)| {
+            let mut channel = Channel::new(topic.clone(), cursor.clone(), 1);
+            for (number, node, acknowledged) in [(1, node, acknowledged), (2, 0, Some(2))] {
+                let key = Key { sent_at: base::Stamp(number), id: MessageId([number as u8; 16]) };
+                let tries =
+                    Tries { key, first: call(number), acknowledged: acknowledged.map(call) };
+                channel.tries.insert(key.id, (Node(node), tries));
+            }
+            channel.readers[1].news = order.map(|it| MessageId([it; 16])).into_iter().collect();
+            channel.swap().is_some()
+        };
+        assert!(is_swap(([2, 1], 0, Some(1))));
+        let sound =
+            [([1, 2], 0, Some(1)), ([2, 1], 1, Some(1)), ([2, 1], 0, Some(3)), ([2, 1], 0, None)];
+        assert_eq!(sound.map(is_swap), [false; 4]);
     }
 }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, Map, Now, Refusal, Stamp};
+use base::{Identity, Map, Now, Record, Refusal, Stamp};
 use checker::adversary::{Filter, Pass, claim, filter};
-use mesh::frame::{Request, ShortId, Work};
+use mesh::frame::{Delivery, Item, Request, ShortId, Work};
 use mesh::proof::{SharedKey, Subject};
 use mesh::{Frame, Input, LinkId, Machine, Output, Setup};
 use store::{Answer, Append};
@@ -23,6 +23,8 @@ pub enum Sabotage {
     NoFence,
     /// A copy is dated a day before its source's, which no page of a trial could show.
     EarlyDates,
+    /// Live messages lose the names of their predecessors on the way.
+    NoOrder,
 }
 
 impl Sabotage {
@@ -32,6 +34,7 @@ impl Sabotage {
             Self::SignBeforeSave => filter(core, HastySaves),
             Self::NoCatchUp => filter(core, EmptySummaries),
             Self::EarlyDates => filter(core, EarlyDates),
+            Self::NoOrder => filter(core, NoPredecessors),
             Self::NoFence if setup.store.is_none() => filter(core, NoGossip),
             Self::NoFence => {
                 let (asked, appends, arrived) = Default::default();
@@ -66,6 +69,23 @@ impl Filter for EarlyDates {
             *stored_at = *stored_at - Duration::from_secs(86_400);
         }
         pass.outward(output);
+    }
+}
+
+struct NoPredecessors;
+
+impl Filter for NoPredecessors {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        if let Input::Frame { frame: Frame::Item { item: Item::Batch(batch), .. }, .. } = &mut input
+        {
+            for Delivery { record, .. } in &mut batch.deliveries {
+                *record = match record.topic() {
+                    chapter if chapter.is_chapter() => record.in_chapter(chapter),
+                    _ => Record::parse(record.bare().to_vec().into()).expect("it was sealed so"),
+                };
+            }
+        }
+        pass.inward(input);
     }
 }
 

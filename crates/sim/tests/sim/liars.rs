@@ -108,7 +108,7 @@ fn resume_beside(seed: u64, lie: Lie, is_late: bool) -> Duration {
     world.publish(if is_late { fast } else { writer }, &topic(0), b"first").unwrap();
     let stream = world.subscribe(reader, &topic(0), None).unwrap();
     while Lie::hides(world.publish(writer, &topic(0), b"heard").unwrap().0) {}
-    world.run_for(SECOND);
+    world.run_for(5 * SECOND);
     let cursor = world.events(stream).pop().unwrap().cursor;
     hang_up(&mut world, reader, stream);
     let mut unread = Set::default();
@@ -129,10 +129,13 @@ fn resume_beside(seed: u64, lie: Lie, is_late: bool) -> Duration {
     world.run_for(4 * SECOND);
     world.events(stream).iter().for_each(|it| _ = unread.swap_remove(&it.message.key.id));
     assert_eq!(unread.len(), 0, "{lie:?}, {is_late}");
-    let live = std::iter::repeat_with(|| world.publish(writer, &topic(0), b"live").unwrap().0)
-        .find(|id| !Lie::hides(*id));
+    // A message that the root hides would hold up its sender's next.
+    let sealed = std::iter::repeat_with(|| world.seal(writer, world.now(), &topic(0), b"live"));
+    let live = { sealed }.find(|it| !Lie::hides(it.id())).unwrap();
+    let call = world.command(writer, Command::Publish(live.clone()));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
     world.run_for(SECOND);
-    assert!(world.events(stream).iter().any(|it| Some(it.message.key.id) == live), "{lie:?}");
+    assert!(world.events(stream).iter().any(|it| it.message.key == live.key()), "{lie:?}");
     took
 }
 

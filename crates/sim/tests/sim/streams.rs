@@ -369,8 +369,6 @@ fn a_resumed_stream_gets_what_it_missed_after_its_backlog_from_its_source() {
         sent.extend(chat(&mut world, &[writer], 2));
         let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
         let read_again = scans.count() > before + 1;
-        // Those that were sent at one moment are in the order of their ids.
-        sent[..missed].sort();
         assert_eq!((heard, read_again), (sent, false));
     }
 }
@@ -433,7 +431,15 @@ fn a_subscriber_keeps_up_with_a_topic_that_is_faster_than_any_reading() {
             let after = after.clone();
             stream = Some(world.command(reader, Command::Subscribe { topic: topic(0), after }));
         }
-        sent.push(world.send(writer, &topic(0), &[b'x'; 50_000]).1);
+        // Each is another user's, since one user's would wait for those in the backlog.
+        let record = world.seal(writer, world.now(), &topic(0), &[b'x'; 50_000]);
+        sent.push(record.id());
+        let call = Call { session: (step + 1) << Call::USER_SHIFT, number: 0 };
+        world.inject(
+            writer,
+            world.now(),
+            Input::Command { call, command: Command::Publish(record) },
+        );
         world.run_for(SECOND / 100);
     }
     let stream = stream.unwrap();

@@ -298,7 +298,8 @@ fn a_guest_learns_what_its_hosts_other_guests_have_left_also_after_a_restart() {
         world.start(second);
         world.run_for(10 * SECOND);
         let ends = flood(&mut world, &[second], 20, small);
-        let taken = 600 * ends.iter().filter(|end| end.is_ok()).count() as u64;
+        // All but the first name a predecessor, in 41 bytes.
+        let taken = 641 * ends.iter().filter(|end| end.is_ok()).count() as u64;
         for expected in [told, expected(&mut world, second)] {
             assert!(
                 (taken / 3..taken * 3 / 2).contains(&expected),

@@ -88,6 +88,23 @@ fn dating_copies_early_is_caught() {
 }
 
 #[test]
+fn a_missing_order_is_caught() {
+    let sound = Options { faults: vec![Fault::LossBurst], chatty: true, ..Options::default() };
+    let broken = Options { sabotage: Some(Sabotage::NoOrder), ..sound.clone() };
+    let seed = (0..40).find(|&seed| run(seed, &broken).breaches.contains_key(&Violation::Swapped));
+    assert_eq!(run(seed.expect("it went unnoticed"), &sound).breaches, [].into());
+}
+
+/// Three seeds in four have small chapters.
+#[test]
+fn chatty_senders_keep_their_order_beside_wrong_clocks_and_overlapping_faults() {
+    use Fault::*;
+    let faults = vec![Clock, Kill, Stop, Pause, Partition, PartialPartition, LossBurst];
+    let options = Options { faults, chatty: true, ..Options::default() };
+    (160..184).into_par_iter().for_each(|seed| assert_eq!(run(seed, &options).breaches, [].into()));
+}
+
+#[test]
 fn messages_are_kept_their_time_and_readers_are_told_when_it_is_over() {
     use Fault::*;
     let faults = vec![Expiry, WildClock, PowerCut, EmptyDisk, Blackout, Partition, Pause];

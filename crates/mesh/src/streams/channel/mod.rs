@@ -281,10 +281,7 @@ impl Channels {
 
     pub fn wake(&mut self, cx: &mut Cx) {
         while let Some((at, topic)) = self.agenda.timers.pop_due(cx.now) {
-            self.with(cx, topic, |cx, channel, agenda| {
-                channel.release(cx, agenda);
-                channel.on_timer(cx, agenda, at);
-            });
+            self.with(cx, topic, |cx, channel, agenda| channel.on_timer(cx, agenda, at));
         }
     }
 

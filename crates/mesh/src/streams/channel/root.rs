@@ -36,11 +36,6 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const MAX_UNSENT: usize = 8;
 /// The weight of a witness's batches that wait for records that we have asked it for.
 const MAX_BLOCKED: usize = 1 << 20;
-/// How long a message waits for its [straggler](base::Record::straggler), which nobody has signed.
-/// Any longer, and subscribers would leave the root for withholding it.
-const STRAGGLER_WAIT: Duration = Duration::from_secs(2);
-/// So after a wait in vain, none is heeded for this long.
-const DISTRUST: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Root {
@@ -61,17 +56,14 @@ pub struct Root {
     polled: Instant,
     unpolled: usize,
     poll_is_due: bool,
-    distrusted_until: Instant,
 }
 
 /// This node's own log is one too.
 #[derive(Default)]
 struct Witness {
     name: Name,
-    /// The first lists records that we have asked for, or is held.
+    /// The first lists records that we have asked for.
     blocked: VecDeque<Batch>,
-    /// Until when that waits for a straggler.
-    held: Option<Instant>,
     blocked_weight: usize,
     /// Since when it has owed an answer.
     asked: Option<Instant>,
@@ -119,30 +111,24 @@ impl Channel {
         }
         let is_answer = batch.reports.is_empty();
         match witness.blocked.front_mut() {
-            Some(first) if is_answer && witness.held.is_none() => {
-                first.deliveries.extend(batch.deliveries)
-            }
+            Some(first) if is_answer => first.deliveries.extend(batch.deliveries),
             _ if is_answer => return Err(Refusal::Invalid),
             Some(_) => {
                 witness.blocked_weight += weight(&Item::Batch(batch.clone()));
                 witness.blocked.push_back(batch);
-                match &mut witness.held {
-                    _ if witness.blocked_weight <= MAX_BLOCKED => return Ok(()),
-                    Some(until) => *until = cx.now,
-                    None => return Err(Refusal::Overloaded),
-                }
+                let has_room = witness.blocked_weight <= MAX_BLOCKED;
+                return if has_room { Ok(()) } else { Err(Refusal::Overloaded) };
             }
             None => witness.blocked.push_back(batch),
         }
         witness.asked = None;
         self.unblock(cx, agenda, link, is_answer);
-        self.release(cx, agenda);
         self.settle(cx, agenda);
         Ok(())
     }
 
-    /// Takes a witness's batches, up to one that must wait. Returns whether there was any.
-    fn unblock(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, is_answer: bool) -> bool {
+    /// Takes a witness's batches, up to one that lists a record which it must be asked for.
+    fn unblock(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, is_answer: bool) {
         let mut blocked = std::mem::take(&mut self.root().witnesses[&link].blocked);
         let all = blocked.len();
         while let Some(batch) = blocked.front() {
@@ -151,11 +137,8 @@ impl Channel {
                 let (topic, stream) =
                     (self.topic, self.source(link).expect("it has sent this").stream);
                 cx.out.send(link, Frame::Want { topic, stream, prints: lacking });
-                let witness = &mut self.root().witnesses[&link];
-                (witness.asked, witness.held) = (Some(cx.now), None);
+                self.root().witnesses[&link].asked = Some(cx.now);
                 self.plan_poll(cx, agenda);
-                break;
-            } else if self.must_hold(cx, agenda, link, batch) {
                 break;
             }
             self.root().has_gap |= !lacking.is_empty();
@@ -164,35 +147,6 @@ impl Channel {
         let (witness, has_taken) = (&mut self.root().witnesses[&link], blocked.len() < all);
         witness.blocked_weight *= usize::from(!has_taken);
         witness.blocked = if blocked.is_empty() { VecDeque::new() } else { blocked };
-        has_taken
-    }
-
-    /// Whether `batch` has overtaken a straggler, which another witness is yet to bring.
-    fn must_hold(&mut self, cx: &Cx, agenda: &mut Agenda, link: LinkId, batch: &Batch) -> bool {
-        let root = self.root.as_mut().expect("as above");
-        let records = || batch.deliveries.iter().map(|it| &it.record);
-        let mut named = records().enumerate().filter_map(|(at, it)| Some((at, it.straggler()?)));
-        let is_early = named.any(|(at, key)| {
-            !self.branch.recent.has(Print::of(key)) && records().take(at).all(|it| it.key() != key)
-        });
-        let held = &mut root.witnesses[&link].held;
-        match held.take() {
-            _ if !is_early || !root.begun || cx.now < root.distrusted_until => {}
-            Some(until) if until <= cx.now => root.distrusted_until = cx.now + DISTRUST,
-            Some(until) => *held = Some(until),
-            None => agenda.timers.set(*held.insert(cx.now + STRAGGLER_WAIT), self.topic),
-        }
-        held.is_some()
-    }
-
-    /// Takes the batches whose stragglers have come, or are overdue.
-    pub(super) fn release(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        let witnesses = self.root.iter().flat_map(|root| &root.witnesses);
-        let held: Vec<_> = witnesses.filter(|it| it.1.held.is_some()).map(|it| *it.0).collect();
-        if held.into_iter().any(|link| self.unblock(cx, agenda, link, false)) {
-            self.release(cx, agenda);
-            self.settle(cx, agenda);
-        }
     }
 
     /// What a witness lists, and has neither gone by nor come with its report. A new root that

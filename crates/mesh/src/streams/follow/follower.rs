@@ -188,7 +188,6 @@ impl Follower {
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
             Stage::Sweeping(_) => Some((Cause::Move, !missed.messages.is_empty())),
             _ if tally.is_foreign_to(cx.host.group(start.topic)) => Some((Cause::Move, true)),
-            _ if tally.lacks_straggler_of_gap(missed) => Some((Cause::Move, true)),
             _ => {
                 let gap = tally.fill(cx.now, &tally.screen(missed)).err();
                 gap.map(|gap| (Cause::Move, gap == Gap::Certain))
@@ -196,7 +195,7 @@ impl Follower {
         };
         // The source will not send these, and the keepers that are read now may have yet to get them.
         let (arrived, due) = (Stamp::MAX, cx.now + ARRIVAL_SPREAD);
-        let mut must_read = was_checking || tally.needs_vetting();
+        let mut must_read = was_checking || self.awaited < Instant::MAX || tally.needs_vetting();
         for &(print, _) in &start.passed {
             must_read |= self.suspect(Lack { print: Some(print), arrived, due, is_certain: true });
         }
@@ -231,9 +230,7 @@ impl Follower {
         let Some(tally) = &mut self.tally else { return Ok(()) };
         self.watch.on_batch(batch);
         let batch = &*tally.screen(batch);
-        if matches!(self.stage, Stage::Live) && tally.lacks_straggler(batch) {
-            self.sweep(cx.now, queue, Cause::Move, true);
-        } else if matches!(self.stage, Stage::Live) {
+        if matches!(self.stage, Stage::Live) {
             if let Some(arrived) = tally.next_arrival(batch) {
                 tally.on_live(arrived, cx.host.now().wall);
             }
@@ -257,9 +254,9 @@ impl Follower {
     }
 
     /// A source that says nothing may be cut off, so only a read shows that nothing is missing.
-    pub fn catch_up(&mut self, cx: &mut Cx, queue: &mut Queue) {
+    pub fn catch_up(&mut self, cx: &mut Cx, queue: &mut Queue, must_sweep: bool) {
         self.awaited = cx.now + DEADLINE;
-        if self.is_live() && cx.now < self.current_until {
+        if self.is_live() && cx.now < self.current_until && !must_sweep {
             return self.end_wait(cx, Ok(()));
         }
         self.sweep(cx.now, queue, Cause::Check, true);
@@ -576,12 +573,9 @@ impl Follower {
     fn go_live(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
         if let (Stage::Sweeping(sweep), Some(tally)) =
             (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
+            && sweep.finish(cx.now, tally)
         {
-            let (is_short, early) = sweep.finish(cx.now, tally);
-            if is_short {
-                self.sweep(cx.now, queue, Cause::Skip, true);
-            }
-            early.iter().try_for_each(|batch| self.on_batch(cx, queue, batch))?;
+            self.sweep(cx.now, queue, Cause::Skip, true);
         }
         self.watch.on_live(cx.now);
         self.tell(cx, self.outage.map(|(reason, _)| reason));

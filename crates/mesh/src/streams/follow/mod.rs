@@ -168,10 +168,10 @@ impl Followers {
         cx.out.reply(call, Reply::Subscribed(Err(reason)));
     }
 
-    pub fn catch_up(&mut self, cx: &mut Cx, call: Call) {
+    pub fn catch_up(&mut self, cx: &mut Cx, call: Call, must_sweep: bool) {
         self.wishes.extend(self.all.get(&call).map(|it| Wish::Hurry(it.topic.id())));
         self.update(cx, call, |cx, follower, queue| {
-            follower.catch_up(cx, queue);
+            follower.catch_up(cx, queue, must_sweep);
             Ok(())
         });
     }
@@ -234,9 +234,7 @@ impl Followers {
         let opener = &self.all[&audience[0]].topic;
         let opened = opener.open_all(parcels.iter().map(|it| &it.record));
         let prints = parcels.iter().map(|it| Print::of(it.record.key()));
-        let named = |it: &Parcel| Some((Print::of(it.record.key()), it.record.straggler()?));
-        let stragglers = parcels.iter().filter_map(named).collect();
-        let batch = Opened { reports, messages: prints.zip(opened).collect(), stragglers };
+        let batch = Opened { reports, messages: prints.zip(opened).collect() };
         let bills: Map<_, _> =
             parcels.iter().filter_map(|it| Some((Print::of(it.record.key()), it.bill?))).collect();
         for (arrived, print) in batch.reports.iter().flat_map(|report| &report.arrivals) {

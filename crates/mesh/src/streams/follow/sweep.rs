@@ -132,7 +132,6 @@ impl Sweep {
     pub fn way(&mut self, tally: &mut Tally, keepers: Marks) -> Way {
         if std::mem::take(&mut self.is_stale) {
             tally.expect(&keepers);
-            self.held.iter_mut().for_each(|batch| batch.stragglers.clear());
         }
         let (cursor, is_checked) = (&tally.cursor, tally.are_enough(&keepers));
         let has_failed = self.failures % 2 == 1 || cursor.lap.is_some() && self.failures > 0;
@@ -174,7 +173,6 @@ impl Sweep {
     /// Keeps a batch until the sweep is over, so that the user gets messages in order. If the node
     /// `is_full` of such, it drops them all.
     pub fn postpone(&mut self, now: Now, tally: &mut Tally, mut batch: Opened, is_full: bool) {
-        self.before.take_if(|_| tally.lacks_straggler(&batch));
         let mut newest = Key::MIN;
         let arrived = batch.reports.last().map(|report| report.to).unwrap_or_default();
         for slot in batch.messages.values_mut() {
@@ -199,16 +197,14 @@ impl Sweep {
         }
     }
 
-    /// Gives what it held. Returns whether something that was listed is still missing, and the batches
-    /// from one on whose straggler it may have read too early for.
-    pub fn finish(self, now: Instant, tally: &mut Tally) -> (bool, Vec<Opened>) {
+    /// Gives what it held. Returns whether something that was listed is still missing.
+    pub fn finish(self, now: Instant, tally: &mut Tally) -> bool {
         let is_short = tally.lacks_any(&self.listed);
-        let mut held = self.held.into_iter().peekable();
-        while let Some(batch) = held.next_if(|batch| !tally.lacks_straggler(batch)) {
-            tally.give_overtaken(now, &batch);
-            _ = tally.take(now, &batch, true);
+        for batch in &self.held {
+            tally.give_overtaken(now, batch);
+            _ = tally.take(now, batch, true);
         }
         tally.given.join();
-        (is_short, held.collect())
+        is_short
     }
 }

@@ -35,8 +35,6 @@ pub struct Opened {
     pub reports: Vec<Report>,
     /// `None` was sealed by somebody who lacks the topic's name, or has been given out of turn.
     pub messages: Map<Print, Option<Message>>,
-    /// Those that name a [straggler](base::Record::straggler), until history has been read for that.
-    pub stragglers: Vec<(Print, Key)>,
 }
 
 /// Why a report cannot be followed.
@@ -149,25 +147,6 @@ impl Tally {
             }
         }
         screened
-    }
-
-    /// Whether a message of `batch` has overtaken its sender's last.
-    pub fn lacks_straggler(&self, batch: &Opened) -> bool {
-        let place = |print| batch.messages.get_index_of(&print).unwrap_or(usize::MAX);
-        self.unheard_stragglers(batch).any(|(message, straggler)| place(message) < place(straggler))
-    }
-
-    /// The same for what a new source [starts with](Self::fill).
-    pub fn lacks_straggler_of_gap(&self, start: &Opened) -> bool {
-        self.unheard_stragglers(start).any(|it| !start.messages.contains_key(&it.1))
-    }
-
-    /// Each after the new message that names it.
-    fn unheard_stragglers(&self, batch: &Opened) -> impl Iterator<Item = (Print, Print)> {
-        batch.stragglers.iter().filter_map(|&(print, straggler)| {
-            let key = batch.messages.get(&print)?.as_ref()?.key;
-            (!self.has(key) && !self.has(straggler)).then_some((print, Print::of(straggler)))
-        })
     }
 
     /// Reports come from this group from now on.

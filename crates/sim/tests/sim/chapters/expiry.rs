@@ -277,7 +277,9 @@ fn past_a_chapter(by_stream: bool) -> (Busy, Cursor) {
     busy.run_for(35 * SECOND);
     far.iter().for_each(|&store| busy.world.kill(store));
     busy.run_for(5 * SECOND);
-    let (last, _) = busy.world.publish(reader, &topic(0), b"last").unwrap();
+    // One who has written in that chapter would be held up.
+    let writer = busy.world.stores().into_iter().find(|it| !far.contains(it)).unwrap();
+    let (last, _) = busy.world.publish(writer, &topic(0), b"last").unwrap();
     let (given, cursor) = if by_stream {
         let stream = busy.world.subscribe(reader, &topic(0), Some(start)).unwrap();
         busy.world.run_for(5 * SECOND);
@@ -311,7 +313,7 @@ fn is_told_in_silence(largest_chapter: u64, spans: &[u32]) -> bool {
     times_told(largest_chapter, 0, spans) > 0
 }
 
-/// How often it does, if it is `away` for so many seconds first.
+/// How often it does, if it is `away` for so many seconds first, and misses a message.
 fn times_told(largest_chapter: u64, away: u32, spans: &[u32]) -> usize {
     let settings = Settings { retention: 60 * SECOND, largest_chapter, ..small_chapters(26) };
     let mut busy = Busy::new(settings);
@@ -321,6 +323,9 @@ fn times_told(largest_chapter: u64, away: u32, spans: &[u32]) -> usize {
     let mut world = busy.world;
     let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
     let mut told = 0;
+    if away > 0 {
+        world.publish(reader, &topic(0), b"unread").unwrap();
+    }
     world.run_for(away * SECOND);
     for &span in spans {
         let after = Cursor::decode(&cursor.encode(), topic(0).id()).unwrap();

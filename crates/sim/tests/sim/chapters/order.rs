@@ -1,6 +1,6 @@
 //! A stream keeps the order of a sender whose messages lie in several parts of a topic.
 
-use base::{Key, Map};
+use base::{Key, Map, MessageId};
 use mesh::Call;
 use sim::Node;
 
@@ -45,18 +45,22 @@ fn streams_keep_the_order_of_a_sender_that_goes_on_in_another_part_of_the_topic(
 }
 
 #[test]
-fn predecessors_that_do_not_exist_hold_a_stream_up_once_and_hide_nothing() {
+fn predecessors_that_do_not_exist_cost_a_read_and_hide_nothing() {
     let mut busy = Busy::new(small_chapters(3));
-    let [reader, liar, ..] = busy.world.stores()[..] else { unreachable!() };
+    let [reader, first, second, ..] = busy.world.stores()[..] else { unreachable!() };
     let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
     busy.publish(20, 20, 300);
-    // Its clock fits no chapter, so its node sends each record home as it is.
-    busy.world.set_clock(liar, 120_000);
-    let late = [1, 6, 1, 1].map(|seconds| {
+    // Its clock fits no chapter, so its node sends each record home. It has forgotten its last.
+    let late = [first, second].map(|liar| {
+        busy.world.set_clock(liar, 120_000);
+        busy.run_for(61 * SECOND);
         let record = busy.world.seal(liar, busy.world.now(), &topic(0), b"m");
-        busy.send(liar, record.after(Key::first_at(record.sent_at())).unwrap());
-        busy.run_for(seconds * SECOND);
-        busy.acknowledged.len() - busy.events[&stream].len()
+        let never_sent = Key { id: MessageId([1; 16]), ..record.key() };
+        busy.send(liar, record.after(never_sent).unwrap());
+        [1, 1].map(|seconds| {
+            busy.run_for(seconds * SECOND);
+            busy.acknowledged.len() - busy.events[&stream].len()
+        })
     });
-    assert_eq!((late, busy.refused), ([1, 0, 0, 0], 0));
+    assert_eq!((late, busy.refused), ([[1, 0]; 2], 0));
 }

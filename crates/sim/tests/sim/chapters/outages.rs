@@ -279,6 +279,33 @@ fn is_given_after_a_cut_off_chapter(seconds: u32, restarts: bool) -> bool {
 }
 
 #[test]
+fn a_sender_whose_last_message_is_in_a_chapter_that_is_out_of_reach_is_held_until_that_is_back() {
+    for seconds in [15, 100] {
+        let mut busy =
+            Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
+        let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        let far = name_a_chapter(&mut busy);
+        busy.publish(3, 4, 10);
+        busy.run_for(SECOND);
+        let world = &mut busy.world;
+        let deaf = world.partition(&[reader], Blocks::Both);
+        let (first, stored) = world.publish(writer, &topic(0), b"first").unwrap();
+        assert!(stored.copies.iter().all(|it| far.contains(&world.node(*it).unwrap())));
+        let cut = world.partition(&far, Blocks::Both);
+        world.heal(deaf);
+        world.run_for(seconds * SECOND);
+        let second = (0..3).find_map(|_| world.publish(writer, &topic(0), b"second").ok()).unwrap();
+        world.run_for(20 * SECOND);
+        world.heal(cut);
+        world.run_for(60 * SECOND);
+        let given = world.events(stream).into_iter().map(|it| it.message.key.id);
+        let given: Vec<_> = given.filter(|it| [first, second.0].contains(it)).collect();
+        assert_eq!(given, [first, second.0], "after {seconds} s");
+    }
+}
+
+#[test]
 fn a_reader_that_names_a_message_gets_what_a_cut_off_chapter_took_before() {
     assert!(is_given_after_a_cut_off_chapter(8, true), "it skips one");
 }

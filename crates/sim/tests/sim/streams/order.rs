@@ -1,16 +1,17 @@
-//! A stream keeps the order of a sender that waits for each acknowledgement.
+//! A stream keeps the order of each sender.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::{Instant, Key, Now};
+use base::{Instant, Key, MessageId, Now, Predecessor, Set, Standing};
 use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
-use mesh::{Command, Core, Frame, Input, Reply, Start};
+use mesh::{Call, Command, Core, Cursor, Frame, Input, Output, Reply, Start};
 use sim::{Blocks, Node, Settings, World};
 
 use super::callbacks::keepers;
-use crate::{SECOND, lossy, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 /// Misses every other publish, and then hears its fellows `late`. It hears no tips.
 #[derive(Default)]
@@ -91,7 +92,6 @@ fn a_message_does_not_overtake_a_straggler_from_before_its_node_was_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "they are swapped")]
 fn a_message_does_not_overtake_a_straggler_from_before_its_node_was_killed() {
     assert_in_order_though_a_spare_is(6 * SECOND, |world, writer| {
         world.kill(writer);
@@ -131,7 +131,6 @@ impl Filter for Narrow {
 
 /// The homes are read before either message. A spare is read after it has taken the second, in place of a home.
 #[test]
-#[should_panic(expected = "they are swapped")]
 fn a_stream_keeps_the_order_of_two_messages_that_come_while_it_reads_history() {
     for (home, wait) in (0..3).cycle().zip(0..24) {
         let mut world = World::new(Settings::default());
@@ -185,7 +184,6 @@ fn publishes_that_wait_their_turn_keep_their_order_under_loss() {
 
 /// Those that have waited leave as several bundles. One at a time, a fast sender would be refused.
 #[test]
-#[should_panic(expected = "in bursts of")]
 fn they_do_so_though_more_wait_than_fit_one_bundle() {
     assert_in_turn(&[(5, 1, 50), (12, 4, 50), (5, 1, 150), (12, 4, 150), (12, 4, 300)]);
 }
@@ -232,17 +230,281 @@ fn publishes_behind_one_that_is_stuck_are_refused_in_time_and_later_ones_go_on()
     assert_eq!(publish(&mut world), [true; 40]);
 }
 
-#[test]
-fn stragglers_that_do_not_exist_hold_a_topic_up_once_and_hide_nothing() {
-    let mut world = World::running(Settings::default());
-    let [reader, liar, _] = world.relays()[..] else { unreachable!() };
+/// Publishes as a new user, whose record its node sends as it is.
+fn publish_after(world: &mut World, node: Node, id: Option<MessageId>, standing: Standing) -> Key {
+    publish_large_after(world, node, (id, standing), 1)
+}
+
+fn publish_large_after(
+    world: &mut World,
+    node: Node,
+    (id, standing): (Option<MessageId>, Standing),
+    bytes: usize,
+) -> Key {
+    let record = world.seal(node, world.now(), &topic(0), &vec![b'm'; bytes]);
+    let call = Call { session: world.now().0 << Call::USER_SHIFT, number: 0 };
+    let command = Command::Publish(record.after(Predecessor { id, standing }.into()).unwrap());
+    world.inject(node, world.now(), Input::Command { call, command });
+    record.key()
+}
+
+fn given(world: &mut World, stream: Call) -> Vec<Key> {
+    world.events(stream).iter().map(|it| it.message.key).collect()
+}
+
+const NEVER_SENT: Option<MessageId> = Some(MessageId([1; 16]));
+
+/// Counts the reads that a node sends.
+struct Reads(Arc<AtomicUsize>);
+
+impl Filter for Reads {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if matches!(&output, Output::Send { frame: Frame::Request(it), .. } if it.work.is_read()) {
+            self.0.fetch_add(1, Relaxed);
+        }
+        pass.outward(output);
+    }
+}
+
+/// A world with a stream that is a minute old, and the count of its node's requests to read from then on.
+fn watched_stream() -> (World, Call, Arc<AtomicUsize>) {
+    let (mut world, reads) = (World::new(Settings::default()), Arc::new(AtomicUsize::new(0)));
+    let (reader, counter) = (world.relays()[0], reads.clone());
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Reads(counter.clone()));
+    world.set_build(reader, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
     let stream = world.subscribe(reader, &topic(0), None).unwrap();
-    let given = [0, 15, 0, 0].map(|seconds| {
-        let record = world.seal(liar, world.now(), &topic(0), b"m");
-        let named = record.after_straggler(Key::first_at(record.sent_at())).unwrap();
-        world.command(liar, Command::Publish(named));
-        world.run_for(seconds * SECOND + SECOND * 2 / 5);
-        world.events(stream).len()
-    });
-    assert_eq!(given, [0, 2, 1, 1]);
+    world.run_for(60 * SECOND);
+    reads.store(0, Relaxed);
+    (world, stream, reads)
+}
+
+#[test]
+fn false_predecessors_hold_up_no_other_sender_hide_nothing_and_cost_few_reads() {
+    let (mut world, stream, reads) = watched_stream();
+    let [_, liar, writer] = world.relays()[..] else { unreachable!() };
+    let standings = [Standing::Answered(Duration::ZERO), Standing::Open(SECOND)];
+    let (mut lies, mut all) = (Vec::new(), Vec::new());
+    for turn in 0..200 {
+        let id = NEVER_SENT.filter(|_| turn % 3 > 0);
+        lies.push(publish_after(&mut world, liar, id, standings[turn % 2]));
+        let (honest, _) = world.publish(writer, &topic(0), b"honest").unwrap();
+        world.run_for(SECOND * 2 / 5);
+        all.extend(given(&mut world, stream));
+        assert!(all.iter().any(|it| it.id == honest), "message {turn} is held up");
+    }
+    world.run_for(12 * SECOND);
+    all.extend(given(&mut world, stream));
+    all.retain(|it| lies.contains(it));
+    assert_eq!(all, lies);
+    // A read asks up to five keepers.
+    assert!(reads.load(Relaxed) <= 5 * 80, "{reads:?} requests in 110 s");
+}
+
+#[test]
+fn a_stream_reads_nothing_for_a_sender_that_it_has_heard_or_whose_last_is_from_before_it() {
+    let (mut world, _, reads) = watched_stream();
+    let [reader, writer, _] = world.relays()[..] else { unreachable!() };
+    world.publish(writer, &topic(0), b"before").unwrap();
+    world.run_for(SECOND);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    reads.store(0, Relaxed);
+    (0..10).for_each(|_| _ = world.publish(writer, &topic(0), b"next").unwrap());
+    world.run_for(SECOND);
+    assert_eq!((world.events(stream).len(), reads.load(Relaxed)), (10, 0));
+}
+
+#[test]
+fn a_cursor_that_has_passed_a_held_message_leads_to_that_alone() {
+    let (mut world, stream, _) = watched_stream();
+    let [reader, sender, other] = world.relays()[..] else { unreachable!() };
+    let held = publish_after(&mut world, sender, NEVER_SENT, Standing::Open(SECOND));
+    world.run_for(SECOND);
+    let (passing, _) = world.publish(other, &topic(0), b"passing").unwrap();
+    world.inject(reader, world.now(), Input::Command { call: stream, command: Command::CatchUp });
+    world.run_for(5 * SECOND);
+    let [event] = &world.events(stream)[..] else { panic!("only the other's may go") };
+    assert_eq!(event.message.key.id, passing);
+    let after = as_text(&event.cursor);
+    let page = world.page(other, &topic(0), Start::After(after.clone()), 9).unwrap();
+    let rest = world.page(other, &topic(0), Start::After(as_text(&page.newer)), 9).unwrap();
+    assert_eq!((ids(&page.messages), rest.messages, rest.more), (vec![held.id], vec![], false));
+
+    let prompt = world.subscribe(other, &topic(0), Some(after.clone())).unwrap();
+    let mut paced = Resumer::new(&mut world, sender, after);
+    assert!(matches!(world.wait(stream), Reply::Event(it) if it.message.key == held));
+    assert!(matches!(world.wait(stream), Reply::CaughtUp(Ok(()))));
+    assert_eq!(world.notices(stream), [], "a false name has interrupted it");
+    world.run_for(3 * SECOND);
+    assert_eq!(given(&mut world, prompt), [held]);
+    (0..100).for_each(|_| paced.run_for(&mut world, SECOND / 50));
+    assert_eq!(paced.heard, [held]);
+}
+
+fn as_text(cursor: &Cursor) -> Cursor {
+    Cursor::decode(&cursor.encode(), topic(0).id()).unwrap()
+}
+
+/// Reads at its own pace, and resumes whenever its stream ends. It takes all the world's replies.
+struct Resumer {
+    node: Node,
+    call: Call,
+    cursor: Cursor,
+    heard: Vec<Key>,
+    endings: usize,
+}
+
+impl Resumer {
+    fn new(world: &mut World, node: Node, cursor: Cursor) -> Self {
+        let call =
+            world.command(node, Command::Resume { topic: topic(0), after: as_text(&cursor) });
+        let resumer = Self { node, call, cursor, heard: Vec::new(), endings: 0 };
+        resumer.read_on(world);
+        resumer
+    }
+
+    fn tell(&self, world: &mut World, command: Command) {
+        world.inject(self.node, world.now(), Input::Command { call: self.call, command });
+    }
+
+    fn read_on(&self, world: &mut World) {
+        self.tell(world, Command::More { limit: 200, max_bytes: usize::MAX });
+    }
+
+    fn resume(&mut self, world: &mut World, node: Node) {
+        self.tell(world, Command::Unsubscribe);
+        (self.node, self.call) = (node, Self::new(world, node, self.cursor.clone()).call);
+    }
+
+    fn run_for(&mut self, world: &mut World, time: Duration) {
+        world.run_for(time);
+        for heard in world.replies() {
+            match heard.reply {
+                _ if heard.call != self.call => {}
+                Reply::Subscribed(Ok(cursor)) => self.cursor = *cursor,
+                Reply::Event(event) => {
+                    self.heard.push(event.message.key);
+                    self.cursor = event.cursor;
+                }
+                Reply::Page(Ok(page)) => {
+                    self.heard.extend(page.messages.iter().map(|it| it.key));
+                    self.cursor = page.newer;
+                    page.more.then(|| self.read_on(world));
+                }
+                Reply::Notice(_) => {}
+                _ => {
+                    self.endings += 1;
+                    self.resume(world, self.node);
+                }
+            }
+        }
+    }
+
+    /// Asserts that it has had each sender's messages in order, and returns how many have come again.
+    fn repeats(&self, senders: &[Vec<Key>]) -> usize {
+        let news: Set<_> = self.heard.iter().copied().collect();
+        for sent in senders {
+            let own: Set<_> = sent.iter().collect();
+            let had: Vec<_> = news.iter().filter(|it| own.contains(it)).copied().collect();
+            assert!(had == *sent, "{} of {}, or swapped", had.len(), sent.len());
+        }
+        self.heard.len() - news.len()
+    }
+}
+
+fn send(world: &mut World, node: Node, payload: &[u8]) -> Key {
+    let record = world.seal(node, world.now(), &topic(0), payload);
+    world.command(node, Command::Publish(record.clone()));
+    record.key()
+}
+
+/// One sender's are held for 8 s again and again, and two others never wait between theirs.
+#[test]
+fn a_reader_that_resumes_every_two_seconds_beside_held_senders_gets_few_repeats() {
+    let (mut repeats, mut messages) = (0, 0);
+    for seed in 0..4 {
+        let mut world = World::running(lossy(seed, 5, 5));
+        let nodes = world.relays();
+        let start = world.page(nodes[0], &topic(0), Start::Latest, 1).unwrap().newer;
+        let mut reader = Resumer::new(&mut world, nodes[0], start);
+        let mut sent = [const { Vec::new() }; 3];
+        for step in 1..=2500 {
+            if step % 100 == 0 {
+                reader.resume(&mut world, nodes[step / 100 % 2]);
+            }
+            if step <= 1500 {
+                sent[step % 2].push(send(&mut world, nodes[2 + step % 2], b"m"));
+            }
+            if step <= 1500 && step % 250 == 0 {
+                let standing = Standing::Open(SECOND);
+                sent[2].push(publish_after(&mut world, nodes[4], NEVER_SENT, standing));
+            }
+            reader.run_for(&mut world, SECOND / 50);
+        }
+        (repeats, messages) = (repeats + reader.repeats(&sent), messages + reader.heard.len());
+    }
+    // Now and then a page cannot tell what only the root had listed.
+    assert!(repeats <= messages / 20, "{repeats} of {messages}");
+}
+
+#[test]
+fn a_sender_that_outgrows_the_hold_ends_a_stream_that_can_resume_and_keeps_its_order() {
+    let mut world = World::running(Settings { stores: 3, relays: 2, ..Settings::default() });
+    let [node, writer] = world.relays()[..] else { unreachable!() };
+    let start = world.page(node, &topic(0), Start::Latest, 1).unwrap().newer;
+    let (mut reader, mut sent) = (Resumer::new(&mut world, node, start), Vec::new());
+    reader.run_for(&mut world, SECOND);
+    for _ in 0..700 {
+        let standing = Standing::Open(SECOND);
+        sent.push(publish_large_after(&mut world, writer, (NEVER_SENT, standing), 50_000));
+        reader.run_for(&mut world, SECOND / 150);
+    }
+    (0..2000).for_each(|_| reader.run_for(&mut world, SECOND / 50));
+    assert_eq!((reader.repeats(&[sent]), reader.endings > 0), (0, true));
+}
+
+#[test]
+fn messages_that_name_each_other_are_given_in_historys_order() {
+    let (mut world, stream, _) = watched_stream();
+    let (liar, standing) = (world.relays()[1], Standing::Answered(Duration::ZERO));
+    let at = [0, 1, 2].map(|it| world.now() + it * SECOND / 1000);
+    let records = at.map(|at| world.seal(liar, at, &topic(0), b"m"));
+    for (user, (record, named)) in (1..).zip(records.iter().zip([1, 0, 2])) {
+        let named = Predecessor { id: Some(records[named].id()), standing };
+        let command = Command::Publish(record.after(named.into()).unwrap());
+        let call = Call { session: user << Call::USER_SHIFT, number: 0 };
+        world.inject(liar, world.now(), Input::Command { call, command });
+    }
+    world.run_for(3 * SECOND);
+    assert_eq!(given(&mut world, stream), records.map(|it| it.key()));
+}
+
+/// The backlog's first messages name some that lie behind the cursor.
+#[test]
+fn a_stream_that_resumes_within_a_burst_or_a_talk_has_its_backlog_in_order_within_a_second() {
+    let mut world = World::running(Settings::default());
+    let [reader, burster, talker] = world.relays()[..] else { unreachable!() };
+    let start = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    for _ in 0..3 {
+        world.publish(talker, &topic(0), b"talk").unwrap();
+        for _ in 0..4 {
+            world.send(burster, &topic(0), b"burst");
+            world.run_for(SECOND / 1000);
+        }
+    }
+    world.run_for(100 * SECOND);
+    let all = world.page(reader, &topic(0), Start::After(start), 99).unwrap();
+    for (at, after) in all.cursors.iter().cloned().enumerate() {
+        let rest = all.messages[at + 1..].iter().map(|it| it.key);
+        let stream = world.subscribe(reader, &topic(0), Some(after.clone())).unwrap();
+        let paced = world.command(reader, Command::Resume { topic: topic(0), after });
+        let command = Command::More { limit: 99, max_bytes: usize::MAX };
+        world.inject(reader, world.now(), Input::Command { call: paced, command });
+        world.run_for(SECOND);
+        assert_eq!(given(&mut world, stream), rest.clone().collect::<Vec<_>>(), "after {at}");
+        assert!(matches!(world.wait(paced), Reply::Subscribed(Ok(_))));
+        let Reply::Page(Ok(page)) = world.wait(paced) else { panic!("it has no page") };
+        assert!(page.messages.iter().map(|it| it.key).eq(rest), "a page after {at}");
+    }
 }

@@ -1,0 +1,33 @@
+//! Short names for senders and their messages.
+
+use base::{Message, MessageId};
+
+/// An origin and a name there. Only an origin can make another that is the same, and only for its own.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Sender(u64, u64);
+
+/// A message as one of its sender's. After a stop an origin may name another user's, which proves nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(u64);
+
+impl Sender {
+    pub fn of(message: &Message) -> Self {
+        let mix = |sum: u64, byte| (sum ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
+        Self(message.origin.prefix(), message.sender.bytes().fold(1, mix))
+    }
+
+    fn name(self, id: MessageId) -> Name {
+        Name(self.0 ^ self.1 ^ id.prefix())
+    }
+}
+
+impl Name {
+    pub fn of(message: &Message) -> Self {
+        Sender::of(message).name(message.key.id)
+    }
+
+    /// That of the predecessor which it names.
+    pub fn before(message: &Message) -> Option<Self> {
+        Some(Sender::of(message).name(message.predecessor?.id?))
+    }
+}

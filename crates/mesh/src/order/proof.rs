@@ -1,0 +1,246 @@
+//! The reads which prove that nothing is still to come before a held message.
+//!
+//! A publish that is under way is in no read. So a read proves something only for messages that were
+//! [settled](Entry::settled) when it began. A stream makes one read at a time.
+
+use std::time::Duration;
+
+use base::{
+    Backoff, Bucket, Instant, Key, Map, Message, MessageId, Predecessor, Rate, Set, Stamp,
+    Standing, Topic,
+};
+
+use super::held::{Entry, Held};
+use super::name::Name;
+use super::{Action, Shared};
+use crate::api::{Call, Command, DEADLINE, MAX_PAGE, Page, Start};
+use crate::wire::cursor::Cursor;
+
+/// A predecessor that a lost packet has delayed comes within this time, which spares a read.
+pub const GRACE: Duration = Duration::from_secs(1);
+/// Anybody on a message's way can give it a false predecessor. This is all that it costs a stream.
+const READS: Rate = Rate::new(0.5, 24.0);
+/// Of all streams at once.
+const MAX_READS: usize = 256;
+/// The limits of the probes before a sweep. A cursor may lead to many repeats first.
+const PROBES: [usize; 2] = [16, MAX_PAGE];
+/// The pause after a read in vain doubles within these bounds.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
+
+/// What a stream does next to have a message settled sooner than a publish's deadline after it came.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Look {
+    /// For one that has begun within a burst: are its earlier messages among so many stored ones?
+    Back(usize),
+    /// Has it long been stored?
+    Date,
+}
+
+impl Look {
+    /// Most bursts are short.
+    pub const AT_OUTSET: &[Self] = &[Self::Back(32), Self::Date, Self::Back(MAX_PAGE)];
+    pub const LATER: &[Self] = &[Self::Date];
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// The parts below read history to its end, and give what they find.
+    Sweep,
+    /// For a stream that is far from that end: what has it yet to read?
+    Probe(Call),
+    /// A page that ends at this message.
+    Look(Call, Look, Key),
+}
+
+#[derive(Default)]
+pub struct Reading {
+    /// With when it began.
+    under_way: Option<(Kind, Instant)>,
+    not_before: Instant,
+    pause: Backoff,
+    /// Since the last sweep, or the last that proved all.
+    probes: usize,
+}
+
+/// Of the stream that is to read.
+pub struct Situation<'a> {
+    pub call: Call,
+    pub topic: &'a Topic,
+    pub place: &'a Cursor,
+    /// It reads only when its user asks, and so cannot sweep.
+    pub is_paced: bool,
+    pub may_be_behind: bool,
+}
+
+impl Reading {
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        matches!(self.under_way, Some((Kind::Sweep, _)))
+    }
+
+    pub fn awaits(&self, page: Call) -> bool {
+        matches!(self.under_way, Some((Kind::Probe(call) | Kind::Look(call, ..), _)) if call == page)
+    }
+
+    /// When it is next to [begin](Self::begin) one.
+    pub fn due(&self, held: &Held) -> Instant {
+        match self.under_way {
+            Some((_, began)) => began + 2 * DEADLINE,
+            None => held.due.max(self.not_before),
+        }
+    }
+
+    pub fn begin(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        reads: &mut Bucket,
+        held: &Held,
+        stream: Situation,
+    ) {
+        if self.due(held) > now {
+            return;
+        } else if self.under_way.take().is_some() {
+            // The parts below owed an answer long ago.
+            shared.reads -= 1;
+            return;
+        } else if shared.reads >= MAX_READS || !reads.take(now, READS, 1.0) {
+            self.not_before = now + reads.wait(now, READS, 1.0).max(PAUSE.0);
+            return;
+        }
+        let mut ask = |start, limit| {
+            let (topic, max_bytes) = (stream.topic.clone(), usize::MAX);
+            shared.read(
+                stream.call,
+                Command::History { topic, start, limit, max_bytes, partial: true },
+            )
+        };
+        // The first that came goes first, so even a reader that stays only for a moment gets on.
+        let first = held.unclear().find(|it| it.due <= now).expect("one is due");
+        let kind = match first.looks.first().filter(|_| first.settled > now || self.probes == 1) {
+            Some(&look) => {
+                let (key, limit) =
+                    (first.message.key, if let Look::Back(it) = look { it } else { 1 });
+                Kind::Look(ask(Start::Before(Cursor::at(stream.topic.id(), key)), limit), look, key)
+            }
+            None if stream.is_paced || stream.may_be_behind && self.probes < PROBES.len() => {
+                Kind::Probe(ask(
+                    Start::After(stream.place.clone().afresh()),
+                    PROBES[self.probes.min(1)],
+                ))
+            }
+            None => {
+                shared.actions.push_back(Action::Command(stream.call, Command::Sweep));
+                Kind::Sweep
+            }
+        };
+        self.under_way = Some((kind, now));
+        match kind {
+            Kind::Sweep => self.probes = 0,
+            Kind::Probe(_) => self.probes += 1,
+            Kind::Look(..) => {}
+        }
+        shared.reads += 1;
+    }
+
+    /// Returns when the sweep began, if it `is_whole`.
+    pub fn on_swept(&mut self, now: Instant, is_whole: bool) -> Option<Instant> {
+        let (_, began) = self.under_way.take()?;
+        self.conclude(now, is_whole);
+        is_whole.then_some(began)
+    }
+
+    /// Returns when a probe began that has found nothing unread.
+    pub fn on_page(
+        &mut self,
+        now: Instant,
+        held: &mut Held,
+        page: Option<&Page>,
+    ) -> Option<Instant> {
+        let (kind, began) = self.under_way.take()?;
+        if let Kind::Look(_, look, key) = kind {
+            take_look(now, held, (look, key), page);
+            return None;
+        }
+        // Any three keepers have each acknowledged message between them.
+        let page = page.filter(|it| !it.signs.is_early);
+        let is_whole = page.is_some_and(|page| take_probe(held, began, page));
+        let has_proved = held.unclear().all(|it| it.settled > began);
+        self.probes *= usize::from(!has_proved);
+        self.conclude(now, has_proved || self.probes == 1);
+        is_whole.then_some(began)
+    }
+
+    fn conclude(&mut self, now: Instant, has_proved: bool) {
+        match has_proved {
+            true => self.pause = Backoff::default(),
+            false => self.not_before = now + self.pause.next(PAUSE.0, PAUSE.1),
+        }
+    }
+}
+
+/// Takes the first `page` of what the stream had yet to read when it `began`. Returns whether nothing is to come.
+fn take_probe(held: &mut Held, began: Instant, page: &Page) -> bool {
+    let last = page.messages.last().map_or(Stamp(0), |it| it.key.sent_at);
+    let reach = if page.more { last } else { Stamp::MAX };
+    let unread: Vec<_> = page.messages.iter().filter(|it| !held.has(Name::of(it))).collect();
+    let ids: Set<_> = unread.iter().map(|it| it.key.id).collect();
+    let firsts: Map<_, _> =
+        unread.iter().rev().map(|it| ((it.origin, &*it.sender), it.key.sent_at)).collect();
+    let is_due = |it: &&Entry| it.settled <= began && it.message.key.sent_at < reach;
+    let lacks_nothing = |&Entry { message, .. }: &&Entry| match message.predecessor {
+        Some(Predecessor { id: Some(id), standing: Standing::Answered(_) }) => {
+            !ids.contains(&id) && Name::before(message).is_none_or(|it| !held.has(it))
+        }
+        _ => firsts
+            .get(&(message.origin, &*message.sender))
+            .is_none_or(|it| *it > message.key.sent_at),
+    };
+    let proven: Set<_> =
+        held.iter().filter(is_due).filter(lacks_nothing).map(|it| it.message.key).collect();
+    held.update(|it| it.is_proven |= proven.contains(&it.message.key));
+    !page.more && unread.is_empty()
+}
+
+/// Takes the `page` that ends at `key`.
+fn take_look(now: Instant, held: &mut Held, (look, key): (Look, Key), page: Option<&Page>) {
+    // The next read may miss what only one keeper has.
+    let stored = page.filter(|it| !it.newer.has_lone()).into_iter().flat_map(|it| &it.messages);
+    let stored = stored.map(|it| (it.key.id, it)).collect();
+    let is_among = |it: &Entry| look != Look::Date && is_burst_among(&it.message, &stored);
+    let bursts: Set<_> =
+        held.unclear().filter(|it| is_among(it)).map(|it| it.message.key).collect();
+    let dated = page.filter(|it| matches!(&it.messages[..], [only] if only.key == key));
+    let dated =
+        dated.filter(|_| look == Look::Date).and_then(|it| Some((it.signs.age?, it.signs.clock)));
+    held.update(|it| {
+        if bursts.contains(&it.message.key) {
+            (it.settled, it.due) = (it.settled.min(now), it.due.min(now));
+        }
+        if it.message.key != key {
+            return;
+        }
+        if let Some((age, clock)) = dated {
+            let is_open =
+                it.message.predecessor.is_some_and(|it| matches!(it.standing, Standing::Open(_)));
+            let longest = DEADLINE * u32::from(is_open);
+            it.settled = it.settled.min(now + longest - age);
+            it.is_proven |= Some(clock + longest - age) <= it.lap;
+        }
+        it.looks = it.looks.get(1..).unwrap_or_default();
+        it.due = if it.looks.is_empty() { it.settled } else { it.due };
+    });
+}
+
+/// Whether all that its sender had under way when `message` left are among the `stored`.
+fn is_burst_among(message: &Message, stored: &Map<MessageId, &Message>) -> bool {
+    let Some(Predecessor { standing: Standing::Open(span), .. }) = message.predecessor else {
+        return true;
+    };
+    let earlier = |it: &&Message| stored.get(&it.predecessor?.id?).copied();
+    let mut burst = std::iter::successors(earlier(&message), earlier).take(stored.len());
+    burst.any(|it| it.key.sent_at == message.key.sent_at - span)
+}

@@ -1,0 +1,105 @@
+//! Finds the messages that a cursor has passed, for a reader that brings one with something [`Ahead`].
+
+use std::time::Duration;
+
+use base::{Instant, Message, Refusal, Topic};
+
+use crate::api::{Command, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
+use crate::wire::cursor::{self, Ahead, Cursor, Passed};
+
+/// No page is begun later, since its reader is owed an answer in time.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Recall {
+    pub behind: Cursor,
+    pub ahead: Box<Ahead>,
+    topic: Topic,
+    partial: bool,
+    began: Instant,
+    /// The first page from `behind`, and the messages of all.
+    first: Option<Box<Page>>,
+    stored: Vec<Message>,
+    /// Without them, the reader goes on from `behind`, and gets repeats.
+    pub found: Option<Vec<Message>>,
+}
+
+impl Recall {
+    /// Takes what lies ahead out of `cursor`, since the parts below know nothing of that.
+    pub fn take(cursor: &mut Cursor, topic: &Topic, partial: bool) -> Option<Box<Self>> {
+        let ahead = cursor.ahead.take().filter(|it| it.can_be_found())?;
+        let (behind, topic) = (cursor.clone(), topic.clone());
+        let (began, first, stored, found) = Default::default();
+        Some(Box::new(Self { behind, ahead, topic, partial, began, first, stored, found }))
+    }
+
+    pub fn begin(&mut self, now: Instant) -> Command {
+        self.began = now;
+        self.read(self.behind.clone().afresh(), 2 * self.ahead.span as usize + 64)
+    }
+
+    /// How many more messages are worth reading. Some have come late, and some are repeats.
+    fn room(&self) -> usize {
+        (2 * self.ahead.span as usize + MAX_PAGE).saturating_sub(self.stored.len())
+    }
+
+    fn read(&self, after: Cursor, limit: usize) -> Command {
+        let (topic, start, partial) = (self.topic.clone(), Start::After(after), self.partial);
+        let limit = limit.min(MAX_WIDE_PAGE);
+        Command::History { topic, start, limit, max_bytes: usize::MAX, partial }
+    }
+
+    /// Returns the next page to read, if any.
+    pub fn on_page(
+        &mut self,
+        now: Instant,
+        page: Result<Box<Page>, Refusal>,
+    ) -> Result<Option<Command>, Refusal> {
+        let page = match page {
+            Err(_) if self.first.is_some() => return Ok(None),
+            page => page?,
+        };
+        self.stored.extend_from_slice(&page.messages);
+        self.found = self.ahead.passed.find(&self.stored).filter(|_| !page.expired);
+        let bytes: usize = self.stored.iter().map(|it| it.payload.len()).sum();
+        let may_go_on = self.room() > 0 && bytes < MAX_PAGE_BYTES && now - self.began < PATIENCE;
+        let goes_on = self.found.is_none() && page.more && !page.expired && may_go_on;
+        let next = goes_on.then(|| self.read(page.newer.clone(), self.room()));
+        self.first.get_or_insert(page);
+        Ok(next)
+    }
+
+    /// The page for a user with these limits, once there is no more to read.
+    pub fn into_page(self, (limit, max_bytes): (usize, usize)) -> Box<Page> {
+        let mut page = self.first.expect("it has read one");
+        let fitting = |messages: &[Message]| {
+            let mut bytes = 0;
+            let fits = |it: &&Message| {
+                let before = bytes;
+                bytes += size_of::<Message>() + it.payload.len();
+                before < max_bytes.max(1)
+            };
+            messages.iter().take(limit.max(1)).take_while(fits).count()
+        };
+        let Some(mut found) = self.found else {
+            let count = fitting(&page.messages);
+            if count < page.messages.len() {
+                page.messages.truncate(count);
+                page.cursors.truncate(count);
+                (page.newer, page.more) = (page.cursors[count - 1].clone(), true);
+            }
+            return page;
+        };
+        let cursor = |passed| self.behind.with_ahead(&self.ahead.place, passed, self.ahead.span);
+        let mut passed = Passed::of(&found);
+        page.newer = cursor(Passed::of(&found.split_off(fitting(&found))));
+        found.sort_by_key(|it| it.key);
+        let after = |message| {
+            passed.remove(message);
+            cursor(passed.clone())
+        };
+        page.cursors = found.iter().map(after).collect();
+        page.older = Some(Cursor::at(self.behind.topic, cursor::previous(found[0].key)));
+        (page.messages, page.more) = (found, true);
+        page
+    }
+}

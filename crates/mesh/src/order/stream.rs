@@ -1,0 +1,571 @@
+//! One subscription's replies, put in their senders' order. No cursor skips a message that is held.
+
+use std::time::Duration;
+
+use base::{Bucket, Instant, Message, MessageId, Refusal, Set, Stamp, Standing, Topic};
+
+use super::held::{Entry, Held, Number};
+use super::name::Name;
+use super::numbering::Numbering;
+use super::proof::{GRACE, Look, Reading, Situation};
+use super::recall::Recall;
+use super::{Action, STAGGER, Shared};
+use crate::api::{Call, Command, DEADLINE, Event, Notice, Page, Reply};
+use crate::wire::cursor::Cursor;
+
+/// In a backlog, all senders wait so long for the read that shows a predecessor to lie before the stream.
+/// It then comes in history's order.
+const PAUSE: Duration = Duration::from_secs(1);
+/// A stream that has held a message for so long says that it is interrupted. No false name can make it.
+const HELD_UP: Duration = DEADLINE.saturating_add(STAGGER).saturating_add(GRACE);
+/// The parts below give a message within this time, or say that they are interrupted.
+const SILENCE: Duration = Duration::from_secs(30);
+/// The weight that one stream may hold, and that which it may hold while all together have `MAX_SHARED`.
+const MAX_WEIGHT: (usize, usize) = (32 << 20, 64 << 10);
+const MAX_SHARED: usize = 128 << 20;
+
+/// An error ends the stream, and is its last reply.
+pub type Outcome = Result<(), Reply>;
+
+pub struct Stream {
+    call: Call,
+    number: u64,
+    topic: Topic,
+    /// Its user has no cursors, or would only read the same backlog as fast again.
+    is_endless: bool,
+    /// Where the parts below have got to, and the time of the last message behind where they began.
+    place: Option<Cursor>,
+    outset: Stamp,
+    opened: Instant,
+    /// How far the lap covers that its cursor was within, if any. It leaves later arrivals to the next.
+    lap: Option<Stamp>,
+    numbering: Numbering,
+    /// They have given all that was acknowledged before this, and is owed. `None` while they may have a backlog.
+    whole: Option<Instant>,
+    /// Why they are interrupted, and since when.
+    trouble: Option<(Refusal, Instant)>,
+    told: Option<Refusal>,
+    /// When the user last asked for a page, while its backlog lasts.
+    paced: Option<Instant>,
+    catch_up: Option<CatchUp>,
+    reads: Bucket,
+    debt: Option<Box<Debt>>,
+    hold: Option<Box<Hold>>,
+    timer: Instant,
+}
+
+/// What the cursor that it began with had passed.
+enum Debt {
+    /// With the page that looks for it, once that has been asked for. The parts below have not begun.
+    Sought(Box<Recall>, Option<Call>),
+    /// They have, and may give these too.
+    Found { ids: Set<MessageId>, is_answered: bool },
+}
+
+/// One that the user is owed an answer to.
+#[derive(Clone, Copy)]
+struct CatchUp {
+    deadline: Instant,
+    /// How many messages had come when the parts below answered it.
+    through: Option<Number>,
+}
+
+struct Hold {
+    held: Held,
+    reading: Reading,
+    /// Nothing goes until then, or until no read is due.
+    paused_until: Option<Instant>,
+    /// The page that its messages are to go in.
+    page: Option<Box<Page>>,
+}
+
+impl Hold {
+    fn new(top: Number) -> Box<Self> {
+        let (reading, paused_until, page) = Default::default();
+        Box::new(Self { held: Held::new(top), reading, paused_until, page })
+    }
+
+    /// A backlog then waits, since a further page could be too much.
+    fn is_heavy(&self) -> bool {
+        self.held.weight > MAX_WEIGHT.0 / 2
+    }
+}
+
+impl Stream {
+    /// The one that `command` asks for, if it subscribes. That becomes what the parts below are to do.
+    pub fn new(
+        now: Instant,
+        shared: &mut Shared,
+        call: Call,
+        command: &mut Command,
+    ) -> Option<Self> {
+        let is_endless =
+            matches!(command, Command::Listen { .. } | Command::Subscribe { after: Some(_), .. });
+        let (topic, mut after, paced) = match command {
+            Command::Subscribe { topic, after } => (topic, after.as_mut(), None),
+            Command::Resume { topic, after } => (topic, Some(after), Some(now)),
+            Command::Listen { topic } => (topic, None, None),
+            _ => return None,
+        };
+        let recall = after.as_deref_mut().and_then(|it| Recall::take(it, topic, true));
+        shared.numbers += 1;
+        let mut stream = Self {
+            call,
+            number: shared.numbers,
+            topic: topic.clone(),
+            is_endless,
+            place: None,
+            outset: Stamp(0),
+            opened: now,
+            lap: None,
+            numbering: Numbering::default(),
+            whole: after.is_none().then_some(now),
+            trouble: None,
+            told: None,
+            paced,
+            catch_up: None,
+            reads: Bucket::default(),
+            debt: recall.map(|it| Debt::Sought(it, None).into()),
+            hold: None,
+            timer: Instant::MAX,
+        };
+        after.into_iter().for_each(|it| stream.begin_at(it.clone()));
+        if stream.debt.is_some() {
+            *command = Command::Unsubscribe;
+            paced.is_none().then(|| stream.seek(now, shared));
+        }
+        Some(stream)
+    }
+
+    fn begin_at(&mut self, place: Cursor) {
+        (self.outset, self.lap) = (place.last_key().sent_at, place.lap_covers());
+        self.place = Some(place);
+    }
+
+    /// Looks for what its cursor has passed. Returns false if that is over, or under way.
+    fn seek(&mut self, now: Instant, shared: &mut Shared) -> bool {
+        let Some(Debt::Sought(recall, page @ None)) = self.debt.as_deref_mut() else {
+            return false;
+        };
+        *page = Some(shared.read(self.call, recall.begin(now)));
+        true
+    }
+
+    /// Holds what it has found, which is a backlog's first page, and has the parts below begin.
+    fn on_sought(&mut self, now: Instant, shared: &mut Shared, recall: Recall) {
+        let ids = recall.found.iter().flatten().map(|it| it.key.id).collect();
+        if let Some(found) = recall.found {
+            let top = recall.ahead.span.max(found.len() as Number);
+            self.hold = Some(Hold::new(top));
+            self.begin_at(recall.ahead.place);
+            for (number, message) in (1..).zip(found) {
+                let entry = self.entry(now, shared, (number, message), recall.behind.clone(), None);
+                self.add(now, shared, entry, true);
+            }
+            self.numbering.came = top;
+        }
+        let (topic, after) = (self.topic.clone(), self.place.clone().expect("it brought one"));
+        (self.debt, self.opened) = (Some(Debt::Found { ids, is_answered: false }.into()), now);
+        self.answer(shared);
+        let command = match self.paced {
+            Some(_) => {
+                self.on_page(now, shared, Box::new(Page::empty(after.clone())));
+                Command::Resume { topic, after }
+            }
+            None => Command::Subscribe { topic, after: Some(after) },
+        };
+        shared.actions.push_back(Action::Command(self.call, command));
+    }
+
+    fn answer(&mut self, shared: &mut Shared) {
+        self.reply(shared, Reply::Subscribed(Ok(self.cursor(shared).into())));
+    }
+
+    /// Takes [`Command::CatchUp`] or [`Command::More`], and gives it back if it is for the parts below.
+    pub fn on_command(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        command: Command,
+    ) -> Option<Command> {
+        if let Command::CatchUp = command {
+            self.catch_up = Some(CatchUp { deadline: now + DEADLINE, through: None });
+            self.hold
+                .iter_mut()
+                .for_each(|it| it.held.update(|it| it.due = it.due.min(it.settled)));
+            return Some(command);
+        }
+        self.paced = self.paced.and(Some(now));
+        if self.paced.is_some() && self.hold.as_ref().is_some_and(|it| it.is_heavy()) {
+            self.on_page(now, shared, Box::new(Page::empty(self.place.clone()?)));
+            self.advance(now, shared);
+            return None;
+        }
+        (!self.seek(now, shared)).then_some(command)
+    }
+
+    /// What it holds is still owed by every cursor that it has given.
+    pub fn end(mut self, shared: &mut Shared) {
+        if let Some(mut page) = self.hold.as_mut().and_then(|it| it.page.take()) {
+            page.newer = self.cursor(shared);
+            self.reply(shared, Reply::Page(Ok(page)));
+        } else if let (Some(Debt::Sought(_, Some(_))), Some(_)) = (self.debt.as_deref(), self.paced)
+        {
+            self.reply(shared, Reply::Page(Err(Refusal::Invalid)));
+        }
+        if let Some(hold) = self.hold {
+            shared.weight -= hold.held.weight;
+            shared.reads -= usize::from(hold.reading.is_under_way());
+        }
+    }
+
+    pub fn on_reply(&mut self, now: Instant, shared: &mut Shared, reply: Reply) -> Outcome {
+        match reply {
+            Reply::Event(event) => {
+                if let Some(event) = self.take(now, shared, *event) {
+                    self.reply(shared, Reply::Event(event.into()));
+                    return Ok(());
+                }
+            }
+            Reply::Again { event, since } => self.on_again(shared, *event, since),
+            Reply::Page(Ok(page)) => self.on_page(now, shared, page),
+            Reply::Page(Err(_)) if self.paced.is_some() => return Err(reply),
+            Reply::Subscribed(Ok(cursor)) => self.on_subscribed(shared, *cursor),
+            // Its user has been told that it is live.
+            Reply::Subscribed(Err(_))
+                if let Some(Debt::Found { is_answered: false, .. }) = self.debt.as_deref() =>
+            {
+                return Err(Reply::Subscribed(Err(Refusal::TooLate)));
+            }
+            Reply::Subscribed(Err(_)) => return Err(reply),
+            Reply::CaughtUp(outcome) => self.on_caught_up(now, shared, outcome),
+            Reply::Notice(Notice::Interrupted(reason)) => {
+                self.trouble = Some((reason, self.trouble.map_or(now, |it| it.1)))
+            }
+            Reply::Notice(Notice::Live) => {
+                self.trouble = None;
+                if let Some(Hold { held, .. }) = self.hold.as_deref_mut() {
+                    held.update(|it| it.is_proven |= follows_none_within(&it.message, SILENCE));
+                }
+            }
+            other => self.reply(shared, other),
+        }
+        self.advance(now, shared);
+        self.keep_within_limits(now, shared)
+    }
+
+    fn on_subscribed(&mut self, shared: &mut Shared, cursor: Cursor) {
+        match &mut self.place {
+            Some(place) => *place = cursor,
+            None => self.begin_at(cursor),
+        }
+        let is_news = match self.debt.as_deref_mut() {
+            Some(Debt::Found { is_answered, .. }) => std::mem::replace(is_answered, true),
+            _ => true,
+        };
+        if is_news && self.hold.as_ref().is_none_or(|it| it.held.first().is_none()) {
+            self.answer(shared);
+        }
+    }
+
+    /// A sender that outruns it ends it, and its user resumes. One who cannot gets that sender's as they are.
+    fn keep_within_limits(&mut self, now: Instant, shared: &mut Shared) -> Outcome {
+        let is_over = |hold: &Hold, shared: &Shared| {
+            hold.held.weight > if shared.weight > MAX_SHARED { MAX_WEIGHT.1 } else { MAX_WEIGHT.0 }
+        };
+        while let Some(hold) = self.hold.as_deref_mut().filter(|it| is_over(it, shared)) {
+            if hold.paused_until.take().is_some() {
+            } else if self.is_endless {
+                hold.held.give_up_heaviest();
+            } else {
+                shared.actions.push_back(Action::Command(self.call, Command::Unsubscribe));
+                return Err(Reply::Subscribed(Err(Refusal::TooLate)));
+            }
+            self.advance(now, shared);
+        }
+        Ok(())
+    }
+
+    /// Gives `event` back if it can go at once.
+    fn take(&mut self, now: Instant, shared: &mut Shared, event: Event) -> Option<Event> {
+        let (Event { message, cursor }, number) = (event, self.numbering.on_come());
+        let before = self.place.replace(cursor.clone()).expect("it has a cursor before a message");
+        if matches!(self.debt.as_deref(), Some(Debt::Found { ids, .. }) if ids.contains(&message.key.id))
+            || self.hold.as_mut().is_some_and(|it| it.held.renumber(&message, number))
+        {
+            return None;
+        }
+        let mut entry = self.entry(now, shared, (number, message), before, Some(&cursor));
+        if self.hold.is_none() && entry.is_proven {
+            shared.given.add(now, self.number, &entry.message);
+            self.numbering.on_gone(number);
+            return Some(Event { message: entry.message, cursor });
+        }
+        entry.is_accounted = cursor.accounts_for_step(&entry.before);
+        let is_backlog = self.paced.is_some() || self.whole.is_none() && !cursor.is_at_end();
+        self.add(now, shared, entry, is_backlog);
+        None
+    }
+
+    /// What is known of a message as it comes. It has a `cursor` if that is from the parts below.
+    fn entry(
+        &self,
+        now: Instant,
+        shared: &Shared,
+        (latest, message): (Number, Message),
+        before: Cursor,
+        cursor: Option<&Cursor>,
+    ) -> Entry {
+        let sure = cursor.filter(|it| it.bookmark.as_ref().is_none_or(|it| it.doubted.is_none()));
+        // The parts below have given all that is older than this.
+        let lag = match sure {
+            Some(_) => SILENCE + self.trouble.map_or(Duration::ZERO, |it| now - it.1),
+            None => Duration::MAX,
+        };
+        // A backlog comes in history's order.
+        let is_in_order = sure.is_some_and(|it| !it.has_broken_lap());
+        let opened = Some(self.opened).filter(|_| is_in_order && self.lap.is_none());
+        let lap = self.lap.filter(|_| is_in_order);
+        let settled = match standing_of(&message) {
+            Standing::Answered(ago) => now - ago,
+            Standing::Open(_) => now + DEADLINE,
+        };
+        let is_proven = Name::before(&message).is_some_and(|it| shared.given.has(self.number, it))
+            || follows_none_within(&message, lag)
+            || Some(settled) <= self.whole.max(opened);
+        let (came, due, looks, is_accounted) = (now, now, Look::LATER, true);
+        Entry {
+            message,
+            before,
+            is_accounted,
+            latest,
+            came,
+            opened,
+            lap,
+            settled,
+            due,
+            looks,
+            is_proven,
+        }
+    }
+
+    /// Holds `entry`, and chooses when to read for it. Stamps decide no more than that.
+    fn add(&mut self, now: Instant, shared: &mut Shared, mut entry: Entry, is_backlog: bool) {
+        let hold = self.hold.get_or_insert_with(|| Hold::new(entry.latest - 1));
+        let standing = standing_of(&entry.message);
+        let span = match standing {
+            Standing::Answered(ago) => ago.saturating_add(GRACE),
+            Standing::Open(earlier) => earlier,
+        };
+        let is_at_outset = entry.message.key.sent_at - span <= self.outset;
+        (entry.due, entry.looks) = match (Name::before(&entry.message), standing) {
+            (Some(_), Standing::Open(_)) if is_at_outset && !is_backlog => {
+                (now + GRACE, Look::AT_OUTSET)
+            }
+            (Some(name), _) if is_at_outset && is_backlog => {
+                if now - self.opened < DEADLINE && !entry.is_proven && !hold.held.has(name) {
+                    hold.paused_until.get_or_insert(now + PAUSE);
+                }
+                (now, if entry.settled > now { Look::AT_OUTSET } else { Look::LATER })
+            }
+            _ if is_backlog => (now, Look::LATER),
+            (None, Standing::Answered(_)) => (now, Look::LATER),
+            (_, Standing::Open(_)) if shared.wall - entry.message.key.sent_at < DEADLINE / 2 => {
+                (entry.settled + shared.stagger, &[][..])
+            }
+            _ => (now + GRACE, Look::LATER),
+        };
+        shared.weight -= hold.held.weight;
+        hold.held.add(entry.latest, entry);
+        shared.weight += hold.held.weight;
+    }
+
+    /// It is news only to those who have joined since its first try went, so its place is of no account.
+    fn on_again(&mut self, shared: &mut Shared, Event { message, cursor }: Event, since: u32) {
+        let (since, number) = (self.numbering.gone_since(since), self.numbering.on_come());
+        self.place = Some(cursor);
+        if let Some(Hold { held, page, .. }) = self.hold.as_deref_mut()
+            && (held.renumber(&message, number) || page.is_some())
+        {
+            return;
+        }
+        self.numbering.on_gone(number);
+        let event = Event { message, cursor: self.cursor(shared) }.into();
+        self.reply(shared, Reply::Again { event, since });
+    }
+
+    fn on_page(&mut self, now: Instant, shared: &mut Shared, mut page: Box<Page>) {
+        let read = std::mem::take(&mut page.messages).into_iter();
+        for (message, cursor) in read.zip(std::mem::take(&mut page.cursors)) {
+            if let Some(event) = self.take(now, shared, Event { message, cursor }) {
+                page.messages.push(event.message);
+                page.cursors.push(event.cursor);
+            }
+        }
+        self.place = Some(page.newer.clone());
+        let asked = if page.more { self.paced } else { self.paced.take() };
+        let Some(hold) = &mut self.hold else { return self.reply(shared, Reply::Page(Ok(page))) };
+        hold.paused_until = asked.map(|at| (at + DEADLINE).min(now + PAUSE));
+        hold.page = Some(page);
+    }
+
+    fn on_caught_up(&mut self, now: Instant, shared: &mut Shared, outcome: Result<(), Refusal>) {
+        if let Some(Hold { reading, .. }) = self.hold.as_deref_mut()
+            && reading.is_sweeping()
+        {
+            shared.reads -= 1;
+            let whole = reading.on_swept(now, outcome.is_ok());
+            self.on_found(whole);
+        }
+        match (&mut self.catch_up, outcome) {
+            (Some(CatchUp { through: through @ None, .. }), Ok(())) => {
+                *through = Some(self.numbering.came)
+            }
+            (Some(CatchUp { through: None, .. }), Err(_)) => self.end_catch_up(shared, outcome),
+            _ => {}
+        }
+    }
+
+    fn end_catch_up(&mut self, shared: &mut Shared, outcome: Result<(), Refusal>) {
+        self.catch_up = None;
+        self.reply(shared, Reply::CaughtUp(outcome));
+    }
+
+    /// Takes the answer to a page that it has asked for itself.
+    pub fn on_read(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        call: Call,
+        page: Result<Box<Page>, Refusal>,
+    ) -> Outcome {
+        let is_awaited = |it: &mut Box<_>| matches!(**it, Debt::Sought(_, it) if it == Some(call));
+        if let Some(Debt::Sought(mut recall, _)) = self.debt.take_if(is_awaited).map(|it| *it) {
+            match recall.on_page(now, page) {
+                Ok(Some(read)) => {
+                    self.debt =
+                        Some(Debt::Sought(recall, Some(shared.read(self.call, read))).into())
+                }
+                // For that reason, the parts below wait.
+                Ok(None) | Err(Refusal::Unconfirmed) => self.on_sought(now, shared, *recall),
+                Err(reason) if self.paced.is_some() => return Err(Reply::Page(Err(reason))),
+                Err(reason) => return Err(Reply::Subscribed(Err(reason))),
+            }
+        } else if let Some(hold) = self.hold.as_deref_mut().filter(|it| it.reading.awaits(call)) {
+            shared.reads -= 1;
+            let whole = hold.reading.on_page(now, &mut hold.held, page.ok().as_deref());
+            self.on_found(whole);
+        }
+        self.advance(now, shared);
+        Ok(())
+    }
+
+    /// Takes what a read has found: nothing is unread that was acknowledged before it was `whole`.
+    fn on_found(&mut self, whole: Option<Instant>) {
+        self.whole = self.whole.max(whole);
+        if let Some(hold) = &mut self.hold {
+            hold.held.update(|it| it.is_proven |= Some(it.settled) <= self.whole.max(it.opened));
+        }
+    }
+
+    pub fn on_timer(&mut self, now: Instant, shared: &mut Shared, at: Instant) {
+        if at != self.timer {
+            return;
+        }
+        self.timer = Instant::MAX;
+        if let (Some(hold), Some(place)) = (self.hold.as_deref_mut(), &self.place) {
+            let situation = Situation {
+                call: self.call,
+                topic: &self.topic,
+                place,
+                is_paced: self.paced.is_some(),
+                may_be_behind: self.whole.is_none() || self.trouble.is_some(),
+            };
+            hold.held.review();
+            hold.reading.begin(now, shared, &mut self.reads, &hold.held, situation);
+        }
+        self.advance(now, shared);
+    }
+
+    /// Gives what may go, and says what has changed.
+    fn advance(&mut self, now: Instant, shared: &mut Shared) {
+        self.release(now, shared);
+        let first = self.hold.as_ref().and_then(|it| it.held.first()).map(|it| (it.0, it.1.came));
+        let held_up = first.map_or(Instant::MAX, |(_, came)| came + HELD_UP);
+        let trouble = self.trouble.map(|it| it.0);
+        let trouble = trouble.or((held_up <= now).then_some(Refusal::Unreachable));
+        if std::mem::replace(&mut self.told, trouble) != trouble {
+            self.reply(shared, Reply::Notice(trouble.map_or(Notice::Live, Notice::Interrupted)));
+        }
+        let mut next = Some(held_up).filter(|at| *at > now).unwrap_or(Instant::MAX);
+        if let Some(CatchUp { deadline, through: Some(through) }) = self.catch_up {
+            match first.filter(|it| it.0 <= through) {
+                None => self.end_catch_up(shared, Ok(())),
+                Some(_) if deadline <= now => self.end_catch_up(shared, Err(Refusal::Unreachable)),
+                Some(_) => next = next.min(deadline),
+            }
+        }
+        self.hold.take_if(|it| first.is_none() && it.page.is_none() && !it.reading.is_under_way());
+        if let Some(hold) = &self.hold {
+            next = next.min(hold.reading.due(&hold.held));
+            next = next.min(hold.paused_until.unwrap_or(Instant::MAX));
+        }
+        if next.max(now) < self.timer {
+            self.timer = next.max(now);
+            shared.timers.set(self.timer, self.call);
+        }
+    }
+
+    fn release(&mut self, now: Instant, shared: &mut Shared) {
+        let Some(hold) = self.hold.as_deref_mut() else { return };
+        let is_reading = hold.reading.is_under_way() || hold.reading.due(&hold.held) <= now;
+        let is_worth_it = is_reading || hold.is_heavy();
+        hold.paused_until.take_if(|until| *until <= now || !is_worth_it);
+        // In a backlog, messages go only in pages.
+        if hold.paused_until.is_some() || self.paced.is_some() && hold.page.is_none() {
+            return;
+        }
+        let (mut page, weight) = (hold.page.take(), hold.held.weight);
+        while let Some(entry) = self.hold.as_mut().and_then(|it| it.held.pop()) {
+            let (Entry { message, latest, is_accounted, .. }, mut cursor) =
+                (entry, self.cursor(shared));
+            shared.given.add(now, self.number, &message);
+            self.numbering.on_gone(latest);
+            cursor.lone.has_lapsed |= !is_accounted;
+            match &mut page {
+                Some(page) => {
+                    page.messages.push(message);
+                    page.cursors.push(cursor);
+                }
+                None => self.reply(shared, Reply::Event(Event { message, cursor }.into())),
+            }
+        }
+        shared.weight -= weight - self.hold.as_ref().map_or(0, |it| it.held.weight);
+        if let Some(mut page) = page {
+            page.newer = self.cursor(shared);
+            self.reply(shared, Reply::Page(Ok(page)));
+        }
+    }
+
+    /// That of a user who has had all that it has given.
+    fn cursor(&self, shared: &Shared) -> Cursor {
+        let place = self.place.as_ref().expect("it has been answered, or brought a cursor");
+        self.hold
+            .as_ref()
+            .map_or_else(|| place.clone(), |it| it.held.cursor(place, shared.may_name))
+    }
+
+    fn reply(&self, shared: &mut Shared, reply: Reply) {
+        shared.actions.push_back(Action::Reply(self.call, reply));
+    }
+}
+
+fn standing_of(message: &Message) -> Standing {
+    message.predecessor.map_or(Standing::Answered(Duration::MAX), |it| it.standing)
+}
+
+/// Whether it names no predecessor, and its sender had none acknowledged for so long before it.
+fn follows_none_within(message: &Message, span: Duration) -> bool {
+    Name::before(message).is_none()
+        && matches!(standing_of(message), Standing::Answered(ago) if ago >= span)
+}

@@ -1,0 +1,56 @@
+# A cursor names the held messages that it has passed
+
+**Problem.** [The reader's hold](the-reader-holds-a-sender.md) ended the swaps, and was taken back for what it cost. Its cursor stayed behind a held message, so a reader that resumed often got 1.3 repeats a message, and slow machines took 23.8 s to catch up after a burst where they had taken under 18.
+
+## The cursor
+
+| option | verdict |
+|---|---|
+| Hold the whole stream | The cursor is then right, but any writer stalls a topic for 8 s with a false name. Not built. |
+| Stay behind, and list what has passed | It grows with the topic's rate: 8,000 ids in 8 s at 1,000 a second. Not built. |
+| Move on, and list the held keys | A held message that only the root has yet is in no read, and the marks have passed it. That loses it. Not built. |
+| **Both places, and the names of what is held** | The reader goes on from the second place only once it has found them all, and otherwise from the first. So a mistake costs repeats, and never a message. |
+
+A burst is named by its last id and a count, since each message names the one before. A sum of the ids catches a forged link. The second place is that of the last message given, and not the last that came, so a backlog that waits whole and goes in order has plain cursors.
+
+Release 0.4.0 has no spare bits in a cursor's text that it would ignore. So cursors have names only once every store says that it can read them. A relay that upgrades after the last store can still refuse one.
+
+| a reader that resumes every 2 s at 100 messages a second and 2% loss, beside a sender that is always held (simulator, 4 seeds, 6,024 messages) | repeats |
+|---|---|
+| with the hold switched off | 29 |
+| with names that are looked for in one page of 500 | 6,219 |
+| in as many pages as it takes | 87 and 194, in two builds |
+
+Those that were traced come from below: a page that cannot tell what only the root had listed repeats a second's messages.
+
+## The burst
+
+The test is `slow_machines_recover_within_three_seconds…`, where the limit is 18 s. Each row adds one change, and each is one run of one seed.
+
+| | caught up by |
+|---|---|
+| the hold switched off | 16.9 s |
+| the first try | 23.8 s |
+| a later message settles earlier ones, since it tells which was the first under way | 21.0 s |
+| no reads to date a message that has just been sent | 23.7 s |
+| each node puts its read off by up to 2 s | 23.5 s, and 19.1 s after an unrelated change |
+| **the origin renames a waiting publish whose predecessor it has refused** | under 18 s |
+
+My guess was that reads were too many. They were some 150 in the run. The cause was that any were needed: an overloaded origin refuses the first in its line, the next leaves with that one's name, and all subscribers wait 8 s and then read at once. The delivery p99 was 11.7 s against 3.5 s.
+The three earlier changes stay for other reasons. The first bounds a steady sender's wait by its failure, the second spares four reads when a home dies, and the third spreads a crowd.
+
+## The rest
+
+| fault of the first try | change |
+|---|---|
+| Readers of 0.4.0 lost stragglers over a restart. | The note is back. It may name another user's message, so a predecessor counts only if it is the same sender's. A start deletes the note, which a crash would make stale. |
+| Copies that were carried home had no envelope. | They keep it. A record with no room for one counts as following any. |
+| A repeat's count was wrong after a reordering. | The stream remembers where its numbering departs from that below. |
+| Past its memory, a stream released every sender unproven. | A backlog waits, and a live stream ends so that its client resumes. Only IRC and rooms release, and only the heaviest sender. |
+| A slow clock could pause other senders. | Only the first seconds of a backlog pause. |
+| Any writer could make a stream say that it is interrupted. | It says so after 11 s, and not 3. |
+
+**One age for a whole line was wrong.** The first try dated a sender's last held message, and took all with smaller keys to be older. After a clock was set back the last key was the oldest message (chatty seed 162). Each is now dated by itself.
+Without that shortcut, a backlog with 700 false names filled the hold at every resume and gave 42 messages in 40 s. That is why a backlog waits.
+
+**A sender that outruns all reading now lags.** Live messages used to be given beside its backlog. That is a swap, so they wait.
