@@ -89,6 +89,10 @@ pub struct Traffic {
     /// Further topics, which have the median number of subscribers and no traffic.
     #[serde(default)]
     pub quiet_topics: u32,
+    /// The busiest node makes so many more publishes, and as many more reads, in the quieter half of
+    /// the topics. So a small network has an origin as busy as a large one's, without its deliveries.
+    #[serde(default)]
+    pub busy_origin_per_s: f64,
     /// The bench's publishes carry no stamps.
     // Off by default. Sixteen publishes can then share a signature, which saves CPU at high rates.
     // It is off because the clients' publishes are signed alone, so that they can be retried. Turn it on to compare with
@@ -268,7 +272,8 @@ impl Workload {
     pub fn peak_rate(&self) -> f64 {
         let extra: f64 = self.traffic.bursts.iter().map(|burst| burst.factor - 1.0).sum();
         let hostile: f64 = self.adversaries.iter().map(|a| a.requests_per_s).sum();
-        self.traffic.publishes_per_s * (1.0 + extra) + self.traffic.history_reads_per_s + hostile
+        let Traffic { publishes_per_s, history_reads_per_s, busy_origin_per_s, .. } = self.traffic;
+        publishes_per_s * (1.0 + extra) + history_reads_per_s + 2.0 * busy_origin_per_s + hostile
     }
 }
 
@@ -291,6 +296,7 @@ impl Traffic {
         within("publishes_per_s", self.publishes_per_s, 0.0, MAX_RATE)?;
         within("topics", self.topics, 1, MAX_TOPICS)?;
         within("quiet_topics", self.quiet_topics, 0, MAX_TOPICS)?;
+        within("busy_origin_per_s", self.busy_origin_per_s, 0.0, MAX_RATE)?;
         within("past_messages", self.past_messages, 0, MAX_PAGE)?;
         within("topic_skew", self.topic_skew, 0.0, 10.0)?;
         within("node_skew", self.node_skew, 0.0, 10.0)?;

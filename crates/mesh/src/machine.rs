@@ -45,6 +45,10 @@ pub enum Input {
         link: LinkId,
         overdue: bool,
     },
+    /// A relay has not acknowledged a request in the time that a sound one takes. It may only be slow.
+    Lagging {
+        link: LinkId,
+    },
     /// A round trip on the link may now take this much longer than its shortest. That is a reason to
     /// wait or to prefer another link, and never to do more. It [fades](base::Fading) until it is renewed.
     Slow {

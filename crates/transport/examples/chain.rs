@@ -118,6 +118,7 @@ fn station(
                     continue;
                 }
                 Event::Overdue { .. }
+                | Event::Lagging { .. }
                 | Event::Slow { .. }
                 | Event::Backlog { .. }
                 | Event::Leaving { .. }

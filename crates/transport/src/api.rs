@@ -38,6 +38,10 @@ pub enum Event {
         link: LinkId,
         overdue: bool,
     },
+    /// See [`mesh::Input::Lagging`].
+    Lagging {
+        link: LinkId,
+    },
     /// See [`mesh::Input::Leaving`].
     Leaving {
         link: LinkId,
@@ -86,6 +90,7 @@ impl Event {
             }
             Self::Down { link } => Input::LinkDown { link },
             Self::Overdue { link, overdue } => Input::Overdue { link, overdue },
+            Self::Lagging { link } => Input::Lagging { link },
             Self::Leaving { link, fare } => Input::Leaving { link, fare },
             Self::Slow { link, delay } => Input::Slow { link, delay },
             Self::Backlog { link, delay } => Input::Backlog { link, delay },

@@ -102,6 +102,8 @@ pub struct Lateness {
     /// that takes a fifth off a page's p99, for a quarter more packets. A one-core machine cannot afford
     /// those, and often seems at ease all the same. See journal/a-page-in-one-round.md.
     pub has_cores: bool,
+    pub machine_load: f32,
+    load_earned: f32,
     /// The share of the packets that deserve a second copy which get one, and the part of the next
     /// copy that has been earned.
     copy_share: f32,
@@ -127,6 +129,8 @@ impl Default for Lateness {
             lasting: Default::default(),
             last_wait: Duration::ZERO,
             has_cores: false,
+            machine_load: 0.0,
+            load_earned: 0.0,
             copy_share: MOST_COPIES,
             copy_earned: 0.0,
             spare_packets: Bucket::default(),
@@ -256,7 +260,28 @@ impl Lateness {
     /// Whether a packet may be spent on hiding a loss.
     pub fn grant_packet(&mut self, now: Instant, is_peer_busy: bool) -> bool {
         let is_free = !is_peer_busy && self.wait < QUEUE && QUEUE + self.crowding(now) <= CROWDED;
+        let full = base::trial!("FULL", 9.0);
+        let share = ((full - self.machine_load) / 0.2).clamp(0.0, 1.0);
+        if base::trial!("PEER") && is_peer_busy {
+            return false;
+        }
+        if share < 1.0 {
+            self.load_earned += share;
+            if self.load_earned < 1.0 {
+                let few = Rate::new(base::trial!("FEW", 4.0).into(), 16.0);
+                return !self.is_crowded(now) && self.spare_packets.take(now, few, 1.0);
+            }
+            self.load_earned -= 1.0;
+        }
         is_free || !self.is_crowded(now) && self.spare_packets.take(now, SPARE_PACKETS, 1.0)
+    }
+
+    pub fn copies_reads(&self) -> bool {
+        if base::trial!("IDLE") {
+            self.machine_load < base::trial!("IDLE", 0.0)
+        } else {
+            self.has_cores || base::trial!("CORES")
+        }
     }
 
     /// Whether the line has room for one more second copy.

@@ -9,6 +9,7 @@ mod channel;
 mod cipher;
 pub mod clock;
 mod config;
+mod cores;
 #[cfg(test)]
 mod golden;
 mod greeter;
@@ -291,10 +292,14 @@ impl Transport {
         let rested = self.rest.turn(now, self.lateness.usual_trip());
         self.socket_wait = self.socket.receive(now, &mut datagrams).saturating_sub(rested);
         self.lateness.on_wait(now, self.socket_wait);
+        self.lateness.machine_load = self.socket.machine_load(now);
         datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
         self.datagrams = datagrams;
         while let Some(link) = self.links.pop_expired(now) {
             let (id, result) = (link.id, link.channel.on_timer(now, &mut self.lateness));
+            if link.channel.take_lag(now) && link.phase == Phase::Up {
+                self.events.push_back(Event::Lagging { link: id });
+            }
             self.follow_up(now, id, result);
         }
         self.greeter.on_timer(now);

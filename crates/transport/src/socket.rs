@@ -10,6 +10,7 @@ use mio::net::UdpSocket;
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::SockRef;
 
+use super::cores::Cores;
 use super::impairment::Impairer;
 use super::wire::{Datagram, Wire};
 use crate::Clock;
@@ -39,6 +40,7 @@ pub struct Socket {
     /// Only where packets are delayed.
     watch: Option<Watch>,
     clock: Clock,
+    cores: Cores,
     /// Whether the kernel may hold packets that we have not read.
     readable: bool,
     /// When it last held none.
@@ -71,6 +73,7 @@ impl Socket {
             impairer: impairment.map(Impairer::new),
             watch: None,
             emptied: clock.instant(),
+            cores: Cores::new(clock.instant()),
             clock,
             readable: true,
         })
@@ -162,6 +165,10 @@ impl Socket {
 impl Wire for Socket {
     fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    fn machine_load(&mut self, now: Instant) -> f32 {
+        self.cores.load(now)
     }
 
     fn is_local(&self, peer: SocketAddr) -> bool {

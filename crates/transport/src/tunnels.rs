@@ -58,6 +58,10 @@ impl Wire for Tunnelled {
         self.wire.set_readable()
     }
 
+    fn machine_load(&mut self, now: Instant) -> f32 {
+        self.wire.machine_load(now)
+    }
+
     fn is_local(&self, peer: SocketAddr) -> bool {
         self.wire.is_local(peer)
     }

@@ -196,6 +196,10 @@ mod tests {
     struct Pipe(SocketAddr, mpsc::Sender<Datagram>, mpsc::Receiver<Datagram>);
 
     impl Wire for Pipe {
+        fn machine_load(&mut self, _: Instant) -> f32 {
+            0.0
+        }
+
         fn address(&self) -> SocketAddr {
             self.0
         }

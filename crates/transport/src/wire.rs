@@ -47,6 +47,9 @@ pub trait Wire: Send {
     /// Takes the kernel's word that packets have come.
     fn set_readable(&mut self) {}
 
+    /// How busy the machine's CPU has lately been, from zero to one.
+    fn machine_load(&mut self, now: Instant) -> f32;
+
     /// Whether packets to `peer` stay on this machine, and stand for no real network.
     fn is_local(&self, _peer: SocketAddr) -> bool {
         false

@@ -88,6 +88,7 @@ impl End {
                 Event::Down { link } => self.down.push(link),
                 Event::Overdue { overdue, .. } => self.overdue = overdue,
                 Event::Slow { .. }
+                | Event::Lagging { .. }
                 | Event::Backlog { .. }
                 | Event::Leaving { .. }
                 | Event::DialGap(_) => {}

@@ -66,6 +66,7 @@ enum Source {
     BusiestTopic,
     Reads,
     Gang(usize),
+    BusyOrigin,
 }
 
 impl Schedule {
@@ -97,6 +98,7 @@ impl Schedule {
             let from_s = gang.during.start.as_secs_f64();
             add(Source::Gang(index), gang.requests_per_s * share, from_s, end_s);
         }
+        add(Source::BusyOrigin, 2.0 * traffic.busy_origin_per_s * share, 0.0, end_s);
         Self { plan, lane, topics, streams }
     }
 }
@@ -113,10 +115,15 @@ impl Iterator for Schedule {
 
         let topic = match stream.source {
             Source::BusiestTopic => 0,
+            Source::BusyOrigin => {
+                let count = self.lane.topics(plan).count() as u32;
+                self.lane.index + self.lane.of * rng.u32(count / 2..count)
+            }
             _ => self.lane.index + self.lane.of * self.topics.pick(rng),
         };
         let (node, reads) = match stream.source {
             Source::Gang(index) => (rng.u32(plan.gangs[index].active(due)), rng.bool()),
+            Source::BusyOrigin => (plan.by_activity[0], rng.bool()),
             honest => {
                 let node = plan.by_activity[plan.activity.pick(rng) as usize];
                 (node, matches!(honest, Source::Reads))

@@ -226,7 +226,8 @@ impl Errand {
         (self.attempts, self.attempted) = (self.attempts.saturating_add(1), now);
         (self.failure, self.is_held) = (Some(Evidence::Dropped), false);
         self.traces.on_attempt();
-        cx.transfer.order(&mut cx.net, Ticket { errand: number, view: group.view }, order);
+        let ticket = Ticket { errand: number, view: group.view, attempt: self.attempts };
+        cx.transfer.order(&mut cx.net, ticket, order);
         Next::Outcomes
     }
 
@@ -395,6 +396,21 @@ impl Errand {
                 );
             }
         }
+    }
+
+    /// The attempt's `relay` is slow to take its `slots`. Returns whether to make another beside it.
+    /// That holds nothing against the relay, whose proofs still count.
+    pub fn on_lagging(&mut self, cx: &mut Context, relay: LinkId, slots: u8) -> bool {
+        if self.task.probes.is_some()
+            || !base::trial!("BOTH") && !cx.transfer.may_retry(&cx.net, relay)
+        {
+            return false;
+        }
+        cx.net.counters.hedges += 1;
+        self.traces.on_over(Over { late: slots, stalled: false, relay: Some(relay), sent: true });
+        self.shun(relay);
+        self.trial = true;
+        true
     }
 
     /// The attempt has ended without a quorum.

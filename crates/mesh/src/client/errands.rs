@@ -174,6 +174,16 @@ impl<P: Publishers> Errands<P> {
                 errand.quorum.stop_waiting(slots);
                 return self.review(cx, ticket.errand);
             }
+            // Another has been made beside it.
+            Outcome::Lagging { .. } | Outcome::Over(_) if ticket.attempt != errand.attempts => {
+                return;
+            }
+            Outcome::Lagging { relay, slots } => {
+                if strained || !errand.on_lagging(cx, relay, slots) {
+                    return;
+                }
+                Next::Retry(cx.net.now)
+            }
             Outcome::Over(over) => {
                 let gate = &mut self.gates[gate_of(errand.task.kind())];
                 let is_queued = slowness(cx, errand, over) > TARGET && !hangs_on_one_keeper(errand);
@@ -352,6 +362,19 @@ impl<P: Publishers> Errands<P> {
             result = Err(debt);
         }
         let gate = &mut self.gates[gate_of(errand.task.kind())];
+        if base::trial!("WHY") && result.is_err() && errand.task.gated {
+            eprintln!(
+                "why {} t={:?} read={} {result:?} attempts={} took={:?} hidden={:?} {} {}",
+                cx.id.prefix() % 10000,
+                now.0 / 1000,
+                errand.task.work.is_read(),
+                errand.attempts,
+                now - entry.since,
+                cx.transfer.hidden_queue(),
+                gate.describe(now),
+                errand.quorum.describe()
+            );
+        }
         if entry.stage.takes_room() {
             gate.leave();
         }

@@ -257,6 +257,7 @@ impl Core {
             }
             Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
+            Input::Lagging { link } => self.transfer.handle_lagging(link),
             Input::OtherVersion { address, protocol } => {
                 self.mismatches.note(self.now.instant, address, protocol)
             }

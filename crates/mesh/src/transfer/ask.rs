@@ -9,7 +9,9 @@ use super::credit::{Kind, grant_of};
 use super::job::{Asker, Job};
 use super::tab::wire_bytes;
 use super::tariff::Tariff;
-use super::{Failed, Leg, Legs, Net, Proven, Timer, Transfer, Word, blames_keeper};
+use super::{
+    Action, Failed, Leg, Legs, Net, Outcome, Proven, Timer, Transfer, Word, blames_keeper,
+};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::wire::frame::{Frame, Grant, MAX_FRAME, MAX_RELAYS, Path, Queued, Reading, Request};
@@ -150,6 +152,10 @@ impl Transfer {
         }
         let body = reading.as_ref().map_or(0, |it| it.body.len());
         net.ledger.owe(now, link.account, ask.tariff.price(leg.keeper, ask.paid == 0, body));
+        if ask.own && !ask.kind.is_read {
+            let price = ask.tariff.price(leg.keeper, ask.paid == 0, body).total();
+            base::TRIAL_UNITS.fetch_add(price, std::sync::atomic::Ordering::Relaxed);
+        }
         if ask.paid == 0 {
             peer.succeeded();
             peer.arrears.on_proof();
@@ -236,6 +242,19 @@ impl Transfer {
             let asks = self.asks.values().filter(|ask| ask.link == id);
             for (job, slots) in asks.map(|ask| (ask.job, ask.slots(u8::MAX))).collect::<Vec<_>>() {
                 self.on_late(net, job, slots);
+            }
+        }
+    }
+
+    /// The peer is slow to take requests, so this node's own may be worth sending another way too.
+    pub fn handle_lagging(&mut self, id: LinkId) {
+        for ask in self.asks.values().filter(|it| it.link == id && !it.is_direct() && it.paid == 0)
+        {
+            if let Some(Job { asker: Asker::Own(ticket), over: false, .. }) =
+                self.jobs.get(&ask.job)
+            {
+                let lagging = Outcome::Lagging { relay: id, slots: ask.slots(u8::MAX) };
+                self.actions.push_back(Action::Outcome(*ticket, lagging));
             }
         }
     }

@@ -44,7 +44,9 @@ pub struct Job {
     relay: Option<(LinkId, u8)>,
     sent: bool,
     /// Its asker has been told that no more is expected in time.
-    over: bool,
+    pub over: bool,
+    /// The budget had no spare for it in the usual time.
+    is_patient: bool,
     since: Instant,
     /// When its timer was last started.
     timed: Instant,
@@ -103,6 +105,7 @@ impl Transfer {
             relay,
             sent,
             over,
+            is_patient: false,
             since,
             timed: since,
             wake,
@@ -115,6 +118,26 @@ impl Transfer {
             Failed { slots, reason: Refusal::RelayBusy, word: Word::Doubtful, via: LOCAL },
         );
         self.advance(net, number);
+        if let Some(job) = self.jobs.get_mut(&number)
+            && base::trial!("FOUR")
+            && !job.order.work.is_read()
+            && job.relay.is_none()
+            && job.idle != 0
+            && job.lacking == 3
+        {
+            job.lacking += 1;
+            self.ask_more(net, number);
+            self.jobs[&number].lacking -= 1;
+        }
+        if let Some(Job { asker: Asker::Own(ticket), relay: Some((relay, _)), open, order, .. }) =
+            self.jobs.get(&number)
+            && base::trial!("BOTH")
+            && !order.work.is_read()
+            && ticket.attempt == 1
+        {
+            let lagging = Outcome::Lagging { relay: *relay, slots: *open };
+            self.actions.push_back(Action::Outcome(*ticket, lagging));
+        }
     }
 
     /// Takes what this node's own store has made of an [`Action::Serve`].
@@ -191,6 +214,13 @@ impl Transfer {
             let queues = self.slowness(net.now, fault).max(self.hidden_queue());
             let is_stuck = net.now - job.since >= STUCK + STUCK_TRIPS * queues;
             if !self.may_retry(net, fault) && !is_stuck {
+                let (job, now) = (&mut self.jobs[&number], net.now);
+                if !std::mem::replace(&mut job.is_patient, true) && job.wake <= now {
+                    self.set_timer(net, self.jobs[&number].timed, number);
+                    if self.jobs[&number].wake > now {
+                        return;
+                    }
+                }
                 self.send_answers(net, number);
                 return self.set_timer(net, net.now, number);
             }
@@ -198,6 +228,18 @@ impl Transfer {
         }
         let job = &mut self.jobs[&number];
         job.late |= late;
+        if base::trial!("TWO")
+            && !job.order.work.is_read()
+            && job.relay.is_none()
+            && job.idle.count_ones() == 2
+            && job.short() == 1
+        {
+            job.lacking += 1;
+            self.ask_more(net, number);
+            self.jobs[&number].lacking -= 1;
+            self.set_timer(net, net.now, number);
+        }
+        let job = &mut self.jobs[&number];
         let legs = job.order.legs.clone();
         match job.relay {
             Some((relay, _)) => self.note_failure(net.links, relay),
@@ -342,9 +384,12 @@ impl Transfer {
             net.links.to(leg.keeper).map_or(Duration::ZERO, |it| self.slowness(net.now, it.0))
         };
         let sender = if let Work::Read(read) = work { read.only } else { None };
+        let far =
+            if work.is_read() { base::trial!("READ_FAR", 1.0) } else { base::trial!("FAR", 1.0) };
         let others = legs[..first].iter().filter(|leg| Some(leg.keeper) != sender);
         let slowest = others.max_by_key(|leg| slowness(leg))?;
-        (slowness(slowest) > 2 * slowness(&legs[first]) + FAR_SLOWER).then_some(slowest.slot)
+        (slowness(slowest) > 2 * slowness(&legs[first]) + FAR_SLOWER.mul_f32(far))
+            .then_some(slowest.slot)
     }
 
     /// Those of a write's first choices that are asked although they are doubted. One that was merely
@@ -449,6 +494,10 @@ impl Transfer {
         let links = job.links_of(net, job.open & !job.late);
         let slowness = links.map(|link| self.slowness(net.now, link)).max().unwrap_or_default();
         let job = &mut self.jobs[&number];
+        let is_read = job.order.work.is_read();
+        let is_on = if is_read { base::trial!("USUAL_READS") } else { base::trial!("USUAL") };
+        let has_spare = job.idle != 0 && job.relay.is_none() && !job.is_patient && is_on;
+        let slowness = if has_spare { Duration::ZERO } else { slowness };
         job.timed = from;
         let relays = job.relay.map_or(0, |it| it.1);
         job.wake = from + slowness + self.pace.hedge_after(job.order.work.is_read(), relays);

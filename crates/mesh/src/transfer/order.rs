@@ -53,6 +53,8 @@ pub struct Ways {
 pub struct Ticket {
     pub errand: u64,
     pub view: View,
+    /// Which of the errand's attempts it is.
+    pub attempt: u8,
 }
 
 /// The leg of a job that names this node's own store.
@@ -107,6 +109,11 @@ impl Owner {
 pub enum Outcome {
     Proven(Proven),
     Failed(Failed),
+    /// The relay that has these slots is slow to take them. The order goes on.
+    Lagging {
+        relay: LinkId,
+        slots: u8,
+    },
     /// Once for each order: it has its proofs, or no more are expected in time.
     Over(Over),
     /// Its late legs have brought the proofs that it lacked, so those in these slots will not be reported.

@@ -113,7 +113,9 @@ impl Transfer {
         let keepers = sender.into_iter().chain(keepers.iter().map(|leg| leg.keeper));
         let linked = keepers.filter_map(|keeper| net.links.ready_to(keeper));
         let mut usable = linked.filter(|(id, _)| !ways.avoid.contains(id) && !self.is_full(*id));
-        let fellow = usable.find(|(id, link)| self.penalty(net.now, net.ledger, *id, link) < 0.5);
+        let fellow = usable.find(|(id, link)| {
+            self.penalty(net.now, net.ledger, *id, link) < base::trial!("FELLOW", 0.5)
+        });
         fellow
             .map(|(id, _)| (id, 1))
             .or_else(|| self.next_hop(net, position, ways.relays, &ways.avoid))
@@ -172,7 +174,8 @@ impl Transfer {
         let never_served = !ledger.has_served(link.account);
         ALWAYS_FAILS * failures
             + flag(stalled, STALLED)
-            + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER).min(SLOW)
+            + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER)
+                .min(base::trial!("SLOW", SLOW))
             + flag(self.is_swamped(now, id), IS_SWAMPED)
             + flag(never_served, NEVER_SERVED)
             + flag(never_served && failures > 0.0, ONLY_FAILED)

@@ -261,7 +261,7 @@ fn spares_that_a_relay_did_not_need_are_not_taken_for_refused() {
             through: None,
         },
     };
-    transfer.order(net, Ticket { errand: 1, view: View(0) }, order);
+    transfer.order(net, Ticket { errand: 1, view: View(0), attempt: 1 }, order);
     let (Some(Action::Serve(own)), Some(Action::Send { link, frame: Frame::Request(ask) })) =
         (transfer.poll(), transfer.poll())
     else {

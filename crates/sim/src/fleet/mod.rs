@@ -35,6 +35,8 @@ const RATE_MEMORY: Duration = Duration::from_millis(100);
 /// The mean lengths of a host's pauses, each with its share of them.
 const PAUSES: [(Duration, f64); 2] =
     [(Duration::from_millis(3), 0.95), (Duration::from_millis(30), 0.05)];
+/// A machine's load is that of so long.
+const LOAD_PERIOD: Duration = Duration::from_secs(1);
 /// A machine is behind while a turn waits this long.
 const BEHIND: Duration = Duration::from_millis(100);
 
@@ -63,12 +65,17 @@ struct Core {
     /// The share of the time that its host takes, and when it next does.
     stolen: f64,
     next_pause: Option<Instant>,
+    /// Only pauses draw on it, so that two programs meet the same ones.
+    seed: u64,
     free_at: Instant,
     busy: Duration,
     /// When a node last had to wait long for it.
     last_behind: Instant,
     /// Packets a second, and when.
     rate: (f64, Instant),
+    /// The share of its time that was busy up to when, and its busy time then.
+    load: (f32, Instant, Duration),
+    took: Vec<Duration>,
 }
 
 struct Port {
@@ -94,7 +101,13 @@ impl Fleet {
     pub fn new(settings: &Settings) -> Option<Self> {
         let stolen = settings.stolen.iter().map(|&it| f64::from(it) / 100.0);
         let cores = settings.packet_costs.iter().zip(stolen.chain(std::iter::repeat(0.0)));
-        let core = |(&packet_cost, stolen)| Core { packet_cost, stolen, ..Core::default() };
+        let mut seeds = fastrand::Rng::with_seed(!settings.seed);
+        let core = |(&packet_cost, stolen)| Core {
+            packet_cost,
+            stolen,
+            seed: seeds.u64(..),
+            ..Core::default()
+        };
         let shared = Shared {
             wires: settings.wires,
             honest: settings.stores + settings.relays,
@@ -157,6 +170,23 @@ impl Fleet {
         let (before, mut counters) =
             (shared.slow_since.take().unwrap_or_default(), shared.counters());
         before.into_iter().for_each(|(name, count)| *counters.entry(name).or_default() -= count);
+        for (name, is_slow) in [("others", false), ("slow", true)] {
+            let is =
+                |it: &&Core| (it.stolen >= 0.25 || it.packet_cost.as_micros() >= 350) == is_slow;
+            let mut all: Vec<_> =
+                shared.cores.iter().filter(is).flat_map(|it| it.took.clone()).collect();
+            all.sort();
+            counters.insert(format!("{name}_n"), all.len() as f64);
+            counters.insert(
+                format!("{name}_over"),
+                all.iter().filter(|it| it.as_millis() >= 200).count() as f64,
+            );
+            for (rank, share) in [("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("p999", 0.999)] {
+                let took =
+                    all.get((all.len() as f64 * share) as usize).copied().unwrap_or_default();
+                counters.insert(format!("{name}_{rank}"), took.as_millis() as f64);
+            }
+        }
         for (at, core) in shared.cores.iter_mut().enumerate() {
             let busy = std::mem::take(&mut core.busy).div_duration_f64(time.end - time.start);
             let behind = (core.last_behind - time.start).as_secs_f64();
@@ -173,17 +203,19 @@ impl Fleet {
 
 impl Core {
     /// Loses the time of the pauses that have begun by `now`. Their gaps and lengths are exponential.
-    fn pause(&mut self, now: Instant, rng: &mut fastrand::Rng) {
+    fn pause(&mut self, now: Instant) {
         let mean: Duration = PAUSES.iter().map(|(length, share)| length.mul_f64(*share)).sum();
         while self.stolen > 0.0
             && let at = *self.next_pause.get_or_insert(now)
             && at <= now
         {
+            let mut rng = fastrand::Rng::with_seed(self.seed);
             let (usual, _) = PAUSES[usize::from(rng.f64() >= PAUSES[0].1)];
             let mut around = |mean: Duration| mean.mul_f64(-(1.0 - rng.f64()).ln());
             let length = around(usual);
             (self.free_at, self.busy) = (self.free_at.max(at) + length, self.busy + length);
             self.next_pause = Some(at + around(mean.div_f64(self.stolen)));
+            self.seed = rng.get_seed();
         }
     }
 }
@@ -211,7 +243,7 @@ impl Shared {
             return now;
         }
         let core = &mut self.cores[core];
-        core.pause(now, &mut self.rng);
+        core.pause(now);
         let rate = core.rate.0 * (-(now - core.rate.1).div_duration_f64(RATE_MEMORY)).exp()
             + f64::from(packets) / RATE_MEMORY.as_secs_f64();
         let each = core.packet_cost.mul_f64((rate / USUAL_RATE).max(0.5).powf(ECONOMY));
@@ -288,6 +320,16 @@ impl Wire for Seat {
             let datagram = Datagram { from: self.address, local_ip: None, bytes: packet.into() };
             port.arriving.insert((due, *serial), datagram);
         }
+    }
+
+    fn machine_load(&mut self, now: Instant) -> f32 {
+        let (now, core) = (now + self.started, &mut self.fleet.lock().cores[self.core]);
+        let (_, since, busy) = core.load;
+        if now - since >= LOAD_PERIOD {
+            let load = core.busy.saturating_sub(busy).div_duration_f32(now - since);
+            core.load = (load.min(1.0), now, core.busy);
+        }
+        core.load.0
     }
 
     fn segments(&self) -> usize {

@@ -19,6 +19,7 @@ pub struct Shell {
     turn: Option<Instant>,
     wake: Instant,
     lateness: Duration,
+    asked: base::Map<mesh::Call, Instant>,
 }
 
 impl Shell {
@@ -27,6 +28,14 @@ impl Shell {
         setup: Setup,
         build: impl FnOnce(Setup) -> Box<dyn Machine>,
     ) -> Self {
+        if base::trial!("WHY") {
+            eprintln!(
+                "node {} {:?} core {}",
+                setup.identity.id().prefix() % 10000,
+                seat.node,
+                seat.core
+            );
+        }
         let options = Options {
             identity: setup.identity.clone(),
             network: setup.charter.network(),
@@ -38,7 +47,16 @@ impl Shell {
         };
         let transport = Transport::over(Box::new(seat.clone()), options);
         let (inputs, turn, wake, lateness) = Default::default();
-        Self { core: build(setup), transport, seat, inputs, turn, wake, lateness }
+        Self {
+            core: build(setup),
+            transport,
+            seat,
+            inputs,
+            turn,
+            wake,
+            lateness,
+            asked: Default::default(),
+        }
     }
 
     fn take_turn(&mut self, now: Now, out: &mut Vec<Output>) {
@@ -80,6 +98,26 @@ impl Shell {
         let mut outputs = Vec::new();
         self.core.handle(now, input, &mut outputs);
         for output in &outputs {
+            if let Output::Reply { call, reply } = output
+                && let Reply::Published(result) = reply
+                && let Some(asked) = self.asked.swap_remove(call)
+                && self.seat.is_honest
+            {
+                let took =
+                    if result.is_ok() { now.instant - asked } else { Duration::from_secs(99) };
+                self.seat.fleet.lock().cores[self.seat.core].took.push(took);
+                if let Err(reason) = result
+                    && base::trial!("WHY")
+                {
+                    eprintln!(
+                        "refused {:?} core {} at {:?} after {:?}: {reason:?}",
+                        self.seat.node,
+                        self.seat.core,
+                        now.instant - Instant(0),
+                        now.instant - asked
+                    );
+                }
+            }
             match output {
                 Output::Reply { reply: Reply::Published(Err(_)), .. } => self.seat.count_refusal(),
                 Output::Dial { .. } => self.seat.work(now.instant, DIAL),
@@ -98,6 +136,9 @@ impl Shell {
 impl Machine for Shell {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let is_prompt = matches!(input, Input::Stop) || !self.seat.is_slow();
+        if let Input::Command { call, .. } = &input {
+            self.asked.insert(*call, now.instant);
+        }
         match input {
             Input::Wake => {}
             // The checker looks at all ledgers at one moment, and costs them nothing.

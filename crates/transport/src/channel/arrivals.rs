@@ -13,7 +13,7 @@ use super::{Broken, MAX_SPAN, WINDOW};
 /// So many segments are acknowledged at once.
 const ACK_EVERY: u8 = 16;
 /// A segment that follows the last by so many times its delay is unlikely to be followed in time.
-const ALONE: u32 = 6;
+pub const ALONE: u32 = 6;
 
 #[derive(Default)]
 pub struct Arrivals {

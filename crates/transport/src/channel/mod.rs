@@ -18,6 +18,7 @@ mod patience;
 mod tests;
 mod thrift;
 mod trip;
+mod watch;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,7 +38,8 @@ use self::inbox::Inbox;
 use self::outbox::{Needs, Outbox};
 use self::thrift::{BUSY, Thrift};
 use self::trip::{Timeouts, Trip};
-use super::handling::{ACK_DELAY, Handling};
+use self::watch::Watch;
+use super::handling::{ACK_DELAY, Answer, Handling};
 use super::lateness::Lateness;
 use super::traffic::Kind;
 use super::voices::Voice;
@@ -81,6 +83,7 @@ pub struct Channel {
     arrivals: Arrivals,
     inbox: Inbox,
     trip: Trip,
+    watch: Watch,
     /// The most that one packet's contents may take.
     room: usize,
     /// That of our last packet. A stamp is the time of sending, made unique.
@@ -121,6 +124,7 @@ impl Channel {
             arrivals: Arrivals::default(),
             inbox: Inbox::default(),
             trip: Trip::new(now, trip),
+            watch: Watch::default(),
             room,
             stamp: now,
             echoed: now,
@@ -155,6 +159,7 @@ impl Channel {
         let needs = Needs {
             ack_within: handling.ack_within(trip).into(),
             request: handling.is_request(),
+            is_relayed: handling.answer == Answer::Relayed,
             copy: handling.purpose == Purpose::Publish,
             purpose: handling.purpose,
             is_upload: handling.is_upload,
@@ -263,6 +268,7 @@ impl Channel {
         let needs = Needs {
             ack_within,
             request: true,
+            is_relayed: false,
             copy: false,
             purpose: Purpose::Overlay,
             is_upload: false,
@@ -336,21 +342,32 @@ impl Channel {
         let slowness = node.slowness().max(timeouts.slowness);
         let pressed = 2 * bytes >= self.congestion.size();
         let followed = self.flight.has_more();
+        // A large request may only be waiting for the line, and would be dear to repeat.
+        let may_watch = base::trial!("WATCH") && bytes <= MAX_UNASKED && self.trip.shortest() > FAR;
         self.flight.send(stamp, timeouts, self.paced.is_some(), |needs| {
             // The loss of any other packet of a page is shown by the next.
             let ends_read = needs.purpose == Purpose::History && (needs.request || !followed);
-            let wants_copy = needs.copy || ends_read && may_add && node.has_cores;
+            let wants_copy = needs.copy || ends_read && may_add && node.copies_reads();
             if wants_copy && node.is_at_ease(stamp) && !is_peer_busy {
                 needs.copy = true;
                 needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
             }
             let is_publish = needs.purpose == Purpose::Publish;
             let wait = if is_publish { node.wait_for_proofs(stamp) } else { Duration::ZERO };
-            let deserving = needs.copy && may_add && node.grant_packet(stamp, is_peer_busy);
+            let wants_watch = needs.copy && needs.is_relayed && may_watch;
+            let is_granted =
+                (needs.copy && may_add || wants_watch) && node.grant_packet(stamp, is_peer_busy);
+            let deserving = is_granted && may_add && !base::trial!("NO_COPIES");
             needs.copy = deserving && has_room && node.grant_copy();
             self.tail = !needs.copy && (self.tail || deserving);
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
+                _ if wants_watch && is_granted => {
+                    let is_alone = self.thrift.quiet_for(stamp) > arrivals::ALONE * ACK_DELAY;
+                    let held = if is_alone { Duration::ZERO } else { ACK_DELAY };
+                    self.watch.add(stamp, self.trip.usual(node) + held);
+                    Timing::Within(ACK_DELAY.into())
+                }
                 true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),
                 true => {
                     Timing::WithAnswer((slowness + wait + Duration::from(needs.ack_within)).into())
@@ -428,6 +445,7 @@ impl Channel {
             node.on_publish_acknowledged(now, voice, is_bare);
         }
         self.outbox.on_read(ack.read);
+        self.watch.on_echo(ack.newest);
         let (acked, age) = (before - self.flight.bytes(), Duration::from_micros(ack.age_us.into()));
         self.congestion.on_acked(acked);
         let news = ack.newest > self.echoed;
@@ -478,7 +496,7 @@ impl Channel {
     pub fn timer(&self) -> Option<Instant> {
         let timers =
             [self.flight.timer(), self.arrivals.timer(), self.release, self.paced, self.ping_at()];
-        timers.into_iter().chain([self.deference.timer()]).flatten().min()
+        timers.into_iter().chain([self.deference.timer(), self.watch.timer()]).flatten().min()
     }
 
     fn ping_at(&self) -> Option<Instant> {
@@ -550,6 +568,11 @@ impl Channel {
     /// Whether the peer has been silent for longer than its slowness or a scattered loss explains.
     pub fn is_overdue(&self) -> bool {
         self.overdue
+    }
+
+    /// Whether a relay has just become [late in taking a request](watch). Ask after each timer.
+    pub fn take_lag(&mut self, now: Instant) -> bool {
+        self.watch.take_lag(now)
     }
 
     /// Whether a loss is both likely and slow to repair.

@@ -32,6 +32,8 @@ pub struct Needs {
     pub ack_within: Delay,
     /// The peer will answer one of them.
     pub request: bool,
+    /// It will ask others first.
+    pub is_relayed: bool,
     /// A second copy is worth its bytes where packets get lost.
     pub copy: bool,
     /// The first of theirs in the order of the variants, so that one which only rides along is not counted.
@@ -52,6 +54,7 @@ impl Needs {
         Self {
             ack_within: self.ack_within.min(other.ack_within),
             request: self.request || other.request,
+            is_relayed: self.is_relayed || other.is_relayed,
             copy: self.copy || other.copy,
             purpose: std::cmp::min_by_key(self.purpose, other.purpose, |&it| it as u8),
             is_upload: self.is_upload && other.is_upload,

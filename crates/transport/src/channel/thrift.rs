@@ -39,6 +39,10 @@ impl Thrift {
         self.last = now;
     }
 
+    pub fn quiet_for(&self, now: Instant) -> Duration {
+        now - self.last
+    }
+
     /// For a segment whose loss should show `within` this time, and which may be `followed` at once.
     pub fn timing(
         &mut self,
@@ -47,7 +51,7 @@ impl Thrift {
         backlog: Duration,
         timeouts: Timeouts,
     ) -> Timing {
-        let quiet_for = now - self.last;
+        let quiet_for = self.quiet_for(now);
         let follows = replace(&mut self.was_followed, followed) && quiet_for < timeouts.reordering;
         let merging = merging(backlog);
         if followed {

@@ -96,6 +96,11 @@ impl Trip {
         self.latest = trip;
     }
 
+    /// What few round trips of this length take, by the node's other links.
+    pub fn usual(&self, node: &Lateness) -> Duration {
+        self.shortest() + node.margin().max(self.shortest() / 4) + SLACK
+    }
+
     pub fn timeouts(&self, now: Instant, node: &Lateness) -> Timeouts {
         let own = self.excess.bound(now).max(self.backlog(now) + node.backlog(now));
         let reordering = self.shortest() / 4 + SLACK / 4;
