@@ -55,19 +55,3 @@ pub type Set<K> = indexmap::IndexSet<K, foldhash::fast::RandomState>;
 pub fn growth(len: usize, capacity: usize) -> usize {
     if len < capacity { 0 } else { len / 4 + 1 }
 }
-
-/// The number in `$TRIAL_name`, for comparing designs in one program.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        let read = || std::env::var(concat!("TRIAL_", $name)).ok()?.parse().ok();
-        *VALUE.get_or_init(|| read().unwrap_or($default))
-    }};
-    ($name:literal) => {
-        $crate::trial!($name, 0.0) != 0.0
-    };
-}
-
-/// What origins have owed for publishes.
-pub static TRIAL_UNITS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -22,6 +22,10 @@ fn run_with<const N: usize>(
     adjust(&mut workload, &mut ledger);
     let packet_costs = costs.map(Duration::from_micros).into();
     let settings = sim::Settings { packet_costs, ledger, ..sim::workload::settings(&workload) };
+    play(workload, settings)
+}
+
+fn play(workload: Workload, settings: sim::Settings) -> Report {
     let report = sim::workload::run(workload, settings, &|_| {}).unwrap();
     println!("{}", report.render(true));
     assert_eq!(report.violations, [""; 0]);
@@ -36,6 +40,24 @@ fn packets_a_publish_have_not_grown_by_a_twentieth() {
     assert_eq!(report.publishes.acknowledged, report.publishes.offered);
     let packets = report.counters["packets_sent"] / report.publishes.offered as f64;
     assert!(packets < 1.05 * PACKETS, "{packets:.1} packets a publish");
+}
+
+#[test]
+fn one_machine_in_twenty_that_pauses_makes_few_publishes_of_the_others_late() {
+    let mut workload = Workload::parse(include_str!("../../../workloads/harborline.toml")).unwrap();
+    workload.scale_to(240);
+    (workload.network.stores, workload.network.cells) = (60, Some(8));
+    (workload.duration_s, workload.adversaries) = (10.0, Vec::new());
+    let traffic = &mut workload.traffic;
+    (traffic.publishes_per_s, traffic.history_reads_per_s, traffic.node_skew) = (200.0, 0.0, 0.0);
+    (traffic.topics, traffic.subscriber_nodes.median, traffic.subscriber_nodes.max) = (1000, 0, 0);
+    let (packet_costs, stolen) = (vec![Duration::from_micros(100); 20], vec![80]);
+    let settings = sim::Settings { packet_costs, stolen, ..sim::workload::settings(&workload) };
+    let report = play(workload, settings);
+    assert_eq!(report.publishes.acknowledged, report.publishes.offered);
+    let late: f64 =
+        (1..20).map(|it| report.counters[&format!("machine_{it}_publishes_late")]).sum();
+    assert!(late < report.publishes.offered as f64 / 100.0, "{late} took over 200 ms");
 }
 
 #[test]

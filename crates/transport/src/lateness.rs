@@ -3,6 +3,7 @@
 //! Most links are too quiet to measure anything, but all share one line and one CPU. When either
 //! is short, every round trip grows. Only what [most voices](super::voices) say counts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use base::{Bucket, Fading, Instant, Rate};
@@ -32,6 +33,12 @@ const MOST_COPIES: f32 = 1.1;
 /// The packets that a node still spends on hiding losses where either end waits for its CPU. That is all that
 /// ordinary traffic needs, and little beside a flood of publishes.
 const SPARE_PACKETS: Rate = Rate::new(32.0, 32.0);
+/// A machine is mostly idle below this load.
+const IDLE: f32 = 0.25;
+/// Between these loads, the share of publishes that get spare packets falls from all to none. A full
+/// machine's nodes keep a few, which hide a light node's losses and are nothing beside a flood.
+const FILLING: Range<f32> = 0.7..0.9;
+const FEW_PACKETS: Rate = Rate::new(4.0, 16.0);
 /// The wait for proofs grows by a quarter and this much with each that misses it, and shrinks by a
 /// sixteenth and a third of this with each other. So it settles where about one in four misses it.
 const PROOF_STEP: Duration = Duration::from_millis(6);
@@ -98,10 +105,9 @@ pub struct Lateness {
     lasting: (Duration, Fading),
     /// That of the packets which are being read.
     pub last_wait: Duration,
-    /// Whether it runs on more than one core. Then it sends reads twice too, while it is at ease: at 2% loss
-    /// that takes a fifth off a page's p99, for a quarter more packets. A one-core machine cannot afford
-    /// those, and often seems at ease all the same. See journal/a-page-in-one-round.md.
+    /// Whether it runs on more than one core.
     pub has_cores: bool,
+    /// How busy its machine is, from zero to one, and the part of the next spare packet that this has earned.
     pub machine_load: f32,
     load_earned: f32,
     /// The share of the packets that deserve a second copy which get one, and the part of the next
@@ -259,38 +265,35 @@ impl Lateness {
 
     /// Whether a packet may be spent on hiding a loss.
     pub fn grant_packet(&mut self, now: Instant, is_peer_busy: bool) -> bool {
+        let share = (FILLING.end - self.machine_load) / (FILLING.end - FILLING.start);
+        let has_room = earn(&mut self.load_earned, share);
         let is_free = !is_peer_busy && self.wait < QUEUE && QUEUE + self.crowding(now) <= CROWDED;
-        let full = base::trial!("FULL", 9.0);
-        let share = ((full - self.machine_load) / 0.2).clamp(0.0, 1.0);
-        if base::trial!("PEER") && is_peer_busy {
-            return false;
-        }
-        if share < 1.0 {
-            self.load_earned += share;
-            if self.load_earned < 1.0 {
-                let few = Rate::new(base::trial!("FEW", 4.0).into(), 16.0);
-                return !self.is_crowded(now) && self.spare_packets.take(now, few, 1.0);
-            }
-            self.load_earned -= 1.0;
-        }
-        is_free || !self.is_crowded(now) && self.spare_packets.take(now, SPARE_PACKETS, 1.0)
+        let ration = if has_room { SPARE_PACKETS } else { FEW_PACKETS };
+        is_free && has_room || !self.is_crowded(now) && self.spare_packets.take(now, ration, 1.0)
     }
 
+    /// Whether reads are sent twice too. At 2% loss that takes a fifth off a page's p99, for a quarter
+    /// more packets. See journal/a-page-in-one-round.md.
     pub fn copies_reads(&self) -> bool {
-        if base::trial!("IDLE") {
-            self.machine_load < base::trial!("IDLE", 0.0)
-        } else {
-            self.has_cores || base::trial!("CORES")
-        }
+        self.has_cores && self.machine_load < IDLE
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.machine_load >= FILLING.end
     }
 
     /// Whether the line has room for one more second copy.
     pub fn grant_copy(&mut self) -> bool {
-        self.copy_earned += self.copy_share.min(1.0);
-        let granted = self.copy_earned >= 1.0;
-        self.copy_earned -= f32::from(granted);
-        granted
+        earn(&mut self.copy_earned, self.copy_share)
     }
+}
+
+/// Is true for this `share` of the calls, evenly spread.
+fn earn(earned: &mut f32, share: f32) -> bool {
+    *earned += share.clamp(0.0, 1.0);
+    let is_whole = *earned >= 1.0;
+    *earned -= f32::from(is_whole);
+    is_whole
 }
 
 #[cfg(test)]
@@ -375,6 +378,15 @@ mod tests {
             (0..50).for_each(|_| node.on_wait(now, ms(wait)));
             assert_eq!((node.is_at_ease(now), granted(&mut node)), (at_ease, copies));
         }
+    }
+
+    #[test]
+    fn spare_packets_give_way_as_the_machine_fills_though_the_node_never_waits() {
+        let granted = [0.5, 0.8, 0.95].map(|machine_load| {
+            let mut node = Lateness { machine_load, ..Lateness::default() };
+            (0..1000).filter(|&ms| node.grant_packet(Instant(0) + ms * MS, false)).count()
+        });
+        assert!(matches!(granted, [1000, 510..530, 19..21]), "{granted:?}");
     }
 
     #[test]

@@ -92,8 +92,8 @@ pub struct Errand {
     spent: u8,
     rebuffs: u8,
     checks: u8,
-    /// The next attempt is no retry: the latest asked only keepers that had refused our allowance, or
-    /// brought a proof that was missing when another had grown too old.
+    /// The next attempt is no retry, or is paid for: the latest asked only keepers that had refused our
+    /// allowance, brought a proof that was missing when another had grown too old, or lags.
     trial: bool,
     /// The latest attempt is merely late: nothing has refused it, and its links are not silent.
     is_late: bool,
@@ -401,15 +401,16 @@ impl Errand {
     /// The attempt's `relay` is slow to take its `slots`. Returns whether to make another beside it.
     /// That holds nothing against the relay, whose proofs still count.
     pub fn on_lagging(&mut self, cx: &mut Context, relay: LinkId, slots: u8) -> bool {
-        if self.task.probes.is_some()
-            || !base::trial!("BOTH") && !cx.transfer.may_retry(&cx.net, relay)
-        {
+        let (position, avoid) = (self.task.work.topic().prefix(), [&self.avoid[..], &[relay]]);
+        let is_useful =
+            self.task.probes.is_none() && cx.transfer.has_entry(&cx.net, position, &avoid.concat());
+        if !is_useful || !cx.transfer.may_retry(&cx.net, relay) {
             return false;
         }
         cx.net.counters.hedges += 1;
         self.traces.on_over(Over { late: slots, stalled: false, relay: Some(relay), sent: true });
         self.shun(relay);
-        self.trial = true;
+        (self.spent, self.trial) = (self.spent.saturating_add(1), true);
         true
     }
 

@@ -362,19 +362,6 @@ impl<P: Publishers> Errands<P> {
             result = Err(debt);
         }
         let gate = &mut self.gates[gate_of(errand.task.kind())];
-        if base::trial!("WHY") && result.is_err() && errand.task.gated {
-            eprintln!(
-                "why {} t={:?} read={} {result:?} attempts={} took={:?} hidden={:?} {} {}",
-                cx.id.prefix() % 10000,
-                now.0 / 1000,
-                errand.task.work.is_read(),
-                errand.attempts,
-                now - entry.since,
-                cx.transfer.hidden_queue(),
-                gate.describe(now),
-                errand.quorum.describe()
-            );
-        }
         if entry.stage.takes_room() {
             gate.leave();
         }

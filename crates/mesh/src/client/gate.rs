@@ -83,18 +83,6 @@ impl Gate {
         !self.strained.is_empty() && now - self.strained.end < within
     }
 
-    pub fn describe(&self, now: Instant) -> String {
-        format!(
-            "strained={} pressure={:.1} limit={:.0} under_way={} usual={:.0} floor={:.0}",
-            self.is_strained(now),
-            self.pressure,
-            self.limit,
-            self.under_way,
-            self.usual,
-            self.floor.left(now, self.floor_rate())
-        )
-    }
-
     pub fn under_way(&self) -> usize {
         self.under_way
     }

@@ -134,18 +134,6 @@ impl Quorum {
         self.thorough && self.keepers.iter().all(refuses)
     }
 
-    pub fn describe(&self) -> String {
-        format!(
-            "{:?}",
-            Vec::from_iter(self.keepers.iter().map(|it| (
-                it.id.prefix() % 10000,
-                it.proven.is_some(),
-                it.strikes,
-                it.cause.map(|it| (it.0, it.1))
-            )))
-        )
-    }
-
     pub fn view(&self) -> Option<View> {
         self.view
     }

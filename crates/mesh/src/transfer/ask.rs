@@ -152,10 +152,6 @@ impl Transfer {
         }
         let body = reading.as_ref().map_or(0, |it| it.body.len());
         net.ledger.owe(now, link.account, ask.tariff.price(leg.keeper, ask.paid == 0, body));
-        if ask.own && !ask.kind.is_read {
-            let price = ask.tariff.price(leg.keeper, ask.paid == 0, body).total();
-            base::TRIAL_UNITS.fetch_add(price, std::sync::atomic::Ordering::Relaxed);
-        }
         if ask.paid == 0 {
             peer.succeeded();
             peer.arrears.on_proof();
@@ -246,10 +242,11 @@ impl Transfer {
         }
     }
 
-    /// The peer is slow to take requests, so this node's own may be worth sending another way too.
+    /// The peer is slow to take publishes, so this node's own may be worth sending another way too.
     pub fn handle_lagging(&mut self, id: LinkId) {
-        for ask in self.asks.values().filter(|it| it.link == id && !it.is_direct() && it.paid == 0)
-        {
+        let is_held =
+            |it: &&Ask| it.link == id && !it.is_direct() && !it.kind.is_read && it.paid == 0;
+        for ask in self.asks.values().filter(is_held) {
             if let Some(Job { asker: Asker::Own(ticket), over: false, .. }) =
                 self.jobs.get(&ask.job)
             {

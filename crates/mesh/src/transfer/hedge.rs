@@ -39,16 +39,11 @@ impl Pace {
         let Estimate { mean, deviation } =
             known.unwrap_or(Estimate { mean: FIRST_GUESS, deviation: 0.0 });
         let trip = Duration::from_secs_f32(mean);
-        let direct = (trip
-            + Duration::from_secs_f32(4.0 * deviation)
-                .max(trip.mul_f32(base::trial!("MARGIN", 0.5))))
-        .max(MIN_HEDGE);
+        let direct = (trip + Duration::from_secs_f32(4.0 * deviation).max(trip / 2)).max(MIN_HEDGE);
         // A page has many packets to lose, and a spare only lists it, so it is worth waiting for.
         let direct = if is_read { 2 * direct } else { direct };
         (if relays == 0 { direct } else { 2 * direct + trip * relays.into() }).min(MAX_HEDGE)
-            + (base::trial!("LATE", LATE_TRIPS as f32) as u32)
-                * self.lateness
-                * u32::from(relays + 1)
+            + LATE_TRIPS * self.lateness * u32::from(relays + 1)
     }
 
     pub fn lateness(&self) -> Duration {
@@ -70,8 +65,6 @@ impl Pace {
             .get_or_insert(Estimate { mean: each, deviation: each / 8.0 });
         // A few that waited for a dead node must not put off the hedges of all the rest.
         let error = (each - estimate.mean).min(estimate.mean + 0.01);
-        let error =
-            if base::trial!("CLIP") { error.min(2.0 * estimate.deviation + 0.002) } else { error };
         estimate.mean += error / 16.0;
         estimate.deviation += (error.abs() - estimate.deviation) / 16.0;
     }

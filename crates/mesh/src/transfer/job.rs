@@ -45,7 +45,7 @@ pub struct Job {
     sent: bool,
     /// Its asker has been told that no more is expected in time.
     pub over: bool,
-    /// The budget had no spare for it in the usual time.
+    /// The budget has had no spare for it.
     is_patient: bool,
     since: Instant,
     /// When its timer was last started.
@@ -79,6 +79,12 @@ impl Job {
         legs.filter_map(|leg| self.relay.map(|it| it.0).or(net.links.to(leg.keeper).map(|it| it.0)))
     }
 
+    /// Whether it waits only the usual time, however slow its keepers are known to be. That is while
+    /// a spare can do as well, which for a read's sender none can.
+    fn is_hasty(&self) -> bool {
+        self.idle != 0 && self.relay.is_none() && !self.order.work.is_read() && !self.is_patient
+    }
+
     /// How many more keepers it should ask now.
     fn short(&self) -> usize {
         usize::from(self.lacking).saturating_sub((self.open & !self.late).count_ones() as usize)
@@ -93,7 +99,7 @@ impl Transfer {
 
     pub(super) fn start(&mut self, net: &mut Net, asker: Asker, order: Order) {
         let (number, idle, lacking) = (self.next_number(), slots_of(&order.legs), order.need);
-        let (open, late, relay, sent, over) = Default::default();
+        let (open, late, relay, sent, over, is_patient) = Default::default();
         let (since, wake) = (net.now, Instant::MAX);
         let job = Job {
             order,
@@ -105,7 +111,7 @@ impl Transfer {
             relay,
             sent,
             over,
-            is_patient: false,
+            is_patient,
             since,
             timed: since,
             wake,
@@ -118,26 +124,6 @@ impl Transfer {
             Failed { slots, reason: Refusal::RelayBusy, word: Word::Doubtful, via: LOCAL },
         );
         self.advance(net, number);
-        if let Some(job) = self.jobs.get_mut(&number)
-            && base::trial!("FOUR")
-            && !job.order.work.is_read()
-            && job.relay.is_none()
-            && job.idle != 0
-            && job.lacking == 3
-        {
-            job.lacking += 1;
-            self.ask_more(net, number);
-            self.jobs[&number].lacking -= 1;
-        }
-        if let Some(Job { asker: Asker::Own(ticket), relay: Some((relay, _)), open, order, .. }) =
-            self.jobs.get(&number)
-            && base::trial!("BOTH")
-            && !order.work.is_read()
-            && ticket.attempt == 1
-        {
-            let lagging = Outcome::Lagging { relay: *relay, slots: *open };
-            self.actions.push_back(Action::Outcome(*ticket, lagging));
-        }
     }
 
     /// Takes what this node's own store has made of an [`Action::Serve`].
@@ -214,12 +200,9 @@ impl Transfer {
             let queues = self.slowness(net.now, fault).max(self.hidden_queue());
             let is_stuck = net.now - job.since >= STUCK + STUCK_TRIPS * queues;
             if !self.may_retry(net, fault) && !is_stuck {
-                let (job, now) = (&mut self.jobs[&number], net.now);
-                if !std::mem::replace(&mut job.is_patient, true) && job.wake <= now {
-                    self.set_timer(net, self.jobs[&number].timed, number);
-                    if self.jobs[&number].wake > now {
-                        return;
-                    }
+                if self.jobs[&number].is_hasty() {
+                    self.jobs[&number].is_patient = true;
+                    return self.set_timer(net, self.jobs[&number].timed, number);
                 }
                 self.send_answers(net, number);
                 return self.set_timer(net, net.now, number);
@@ -228,18 +211,6 @@ impl Transfer {
         }
         let job = &mut self.jobs[&number];
         job.late |= late;
-        if base::trial!("TWO")
-            && !job.order.work.is_read()
-            && job.relay.is_none()
-            && job.idle.count_ones() == 2
-            && job.short() == 1
-        {
-            job.lacking += 1;
-            self.ask_more(net, number);
-            self.jobs[&number].lacking -= 1;
-            self.set_timer(net, net.now, number);
-        }
-        let job = &mut self.jobs[&number];
         let legs = job.order.legs.clone();
         match job.relay {
             Some((relay, _)) => self.note_failure(net.links, relay),
@@ -384,12 +355,9 @@ impl Transfer {
             net.links.to(leg.keeper).map_or(Duration::ZERO, |it| self.slowness(net.now, it.0))
         };
         let sender = if let Work::Read(read) = work { read.only } else { None };
-        let far =
-            if work.is_read() { base::trial!("READ_FAR", 1.0) } else { base::trial!("FAR", 1.0) };
         let others = legs[..first].iter().filter(|leg| Some(leg.keeper) != sender);
         let slowest = others.max_by_key(|leg| slowness(leg))?;
-        (slowness(slowest) > 2 * slowness(&legs[first]) + FAR_SLOWER.mul_f32(far))
-            .then_some(slowest.slot)
+        (slowness(slowest) > 2 * slowness(&legs[first]) + FAR_SLOWER).then_some(slowest.slot)
     }
 
     /// Those of a write's first choices that are asked although they are doubted. One that was merely
@@ -491,13 +459,9 @@ impl Transfer {
 
     fn set_timer(&mut self, net: &Net, from: Instant, number: u64) {
         let job = &self.jobs[&number];
-        let links = job.links_of(net, job.open & !job.late);
+        let links = job.links_of(net, job.open & !job.late).filter(|_| !job.is_hasty());
         let slowness = links.map(|link| self.slowness(net.now, link)).max().unwrap_or_default();
         let job = &mut self.jobs[&number];
-        let is_read = job.order.work.is_read();
-        let is_on = if is_read { base::trial!("USUAL_READS") } else { base::trial!("USUAL") };
-        let has_spare = job.idle != 0 && job.relay.is_none() && !job.is_patient && is_on;
-        let slowness = if has_spare { Duration::ZERO } else { slowness };
         job.timed = from;
         let relays = job.relay.map_or(0, |it| it.1);
         job.wake = from + slowness + self.pace.hedge_after(job.order.work.is_read(), relays);

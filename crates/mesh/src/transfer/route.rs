@@ -37,6 +37,8 @@ const NEVER_SERVED: f32 = 0.35;
 const ONLY_FAILED: f32 = 0.5;
 const UNPROVEN_STRANGER: f32 = 10.0;
 const UNTRUSTED: f32 = 20.0;
+/// From this an entry is no better than a longer way.
+const UNSOUND: f32 = 1.0;
 /// Spreads traffic over neighbours that are about as good.
 const NOISE: f32 = 0.3;
 
@@ -55,6 +57,15 @@ impl Transfer {
             let usable = !self.is_full(id) && !avoid.contains(&id);
             usable.then(|| self.penalty(net.now, net.ledger, id, link) + NOISE * rng.f32())
         })
+    }
+
+    /// Whether a sound entry leads to `position`, beside the links in `avoid`.
+    pub fn has_entry(&self, net: &Net, position: u64, avoid: &[LinkId]) -> bool {
+        let sound = |id, link: &Link| {
+            let penalty = self.penalty(net.now, net.ledger, id, link);
+            (penalty < UNSOUND && !self.is_full(id) && !avoid.contains(&id)).then_some(penalty)
+        };
+        net.links.next_hop(position, 1, sound).is_some()
     }
 
     /// Makes a neighbour a worse next hop.
@@ -113,9 +124,7 @@ impl Transfer {
         let keepers = sender.into_iter().chain(keepers.iter().map(|leg| leg.keeper));
         let linked = keepers.filter_map(|keeper| net.links.ready_to(keeper));
         let mut usable = linked.filter(|(id, _)| !ways.avoid.contains(id) && !self.is_full(*id));
-        let fellow = usable.find(|(id, link)| {
-            self.penalty(net.now, net.ledger, *id, link) < base::trial!("FELLOW", 0.5)
-        });
+        let fellow = usable.find(|(id, link)| self.penalty(net.now, net.ledger, *id, link) < 0.5);
         fellow
             .map(|(id, _)| (id, 1))
             .or_else(|| self.next_hop(net, position, ways.relays, &ways.avoid))
@@ -174,8 +183,7 @@ impl Transfer {
         let never_served = !ledger.has_served(link.account);
         ALWAYS_FAILS * failures
             + flag(stalled, STALLED)
-            + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER)
-                .min(base::trial!("SLOW", SLOW))
+            + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER).min(SLOW)
             + flag(self.is_swamped(now, id), IS_SWAMPED)
             + flag(never_served, NEVER_SERVED)
             + flag(never_served && failures > 0.0, ONLY_FAILED)

@@ -37,6 +37,8 @@ const PAUSES: [(Duration, f64); 2] =
     [(Duration::from_millis(3), 0.95), (Duration::from_millis(30), 0.05)];
 /// A machine's load is that of so long.
 const LOAD_PERIOD: Duration = Duration::from_secs(1);
+/// A publish that is acknowledged after the target counts as late.
+const TARGET: Duration = Duration::from_millis(200);
 /// A machine is behind while a turn waits this long.
 const BEHIND: Duration = Duration::from_millis(100);
 
@@ -75,7 +77,6 @@ struct Core {
     rate: (f64, Instant),
     /// The share of its time that was busy up to when, and its busy time then.
     load: (f32, Instant, Duration),
-    took: Vec<Duration>,
 }
 
 struct Port {
@@ -84,6 +85,7 @@ struct Port {
     arriving: BTreeMap<(Instant, u64), Datagram>,
     traffic: Traffic,
     refused: u64,
+    late: u64,
 }
 
 /// One node's place in the fleet. Its own time counts from when it `started`.
@@ -131,8 +133,8 @@ impl Fleet {
         build: impl FnOnce(Setup) -> Box<dyn Machine>,
     ) -> Box<dyn Machine> {
         let (address, core) = (node.address(), node.index() % self.lock().cores.len());
-        let (arriving, traffic, refused) = Default::default();
-        let port = Port { node, core, arriving, traffic, refused };
+        let (arriving, traffic, refused, late) = Default::default();
+        let port = Port { node, core, arriving, traffic, refused, late };
         let replaced = self.lock().ports.insert(address, port);
         replaced.iter().for_each(|port| port.add_to(&mut self.lock().past));
         let is_honest = node.index() < self.lock().honest;
@@ -170,23 +172,6 @@ impl Fleet {
         let (before, mut counters) =
             (shared.slow_since.take().unwrap_or_default(), shared.counters());
         before.into_iter().for_each(|(name, count)| *counters.entry(name).or_default() -= count);
-        for (name, is_slow) in [("others", false), ("slow", true)] {
-            let is =
-                |it: &&Core| (it.stolen >= 0.25 || it.packet_cost.as_micros() >= 350) == is_slow;
-            let mut all: Vec<_> =
-                shared.cores.iter().filter(is).flat_map(|it| it.took.clone()).collect();
-            all.sort();
-            counters.insert(format!("{name}_n"), all.len() as f64);
-            counters.insert(
-                format!("{name}_over"),
-                all.iter().filter(|it| it.as_millis() >= 200).count() as f64,
-            );
-            for (rank, share) in [("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("p999", 0.999)] {
-                let took =
-                    all.get((all.len() as f64 * share) as usize).copied().unwrap_or_default();
-                counters.insert(format!("{name}_{rank}"), took.as_millis() as f64);
-            }
-        }
         for (at, core) in shared.cores.iter_mut().enumerate() {
             let busy = std::mem::take(&mut core.busy).div_duration_f64(time.end - time.start);
             let behind = (core.last_behind - time.start).as_secs_f64();
@@ -222,7 +207,11 @@ impl Core {
 
 impl Port {
     fn add_to(&self, sums: &mut BTreeMap<String, f64>) {
-        let own = [("packets", self.traffic.packets_sent()), ("publishes_refused", self.refused)];
+        let own = [
+            ("packets", self.traffic.packets_sent()),
+            ("publishes_refused", self.refused),
+            ("publishes_late", self.late),
+        ];
         let own = own.map(|(name, count)| (format!("machine_{}_{name}", self.core), count));
         for (name, count) in self.traffic.counters().into_iter().chain(own) {
             *sums.entry(name).or_default() += count as f64;
@@ -276,8 +265,11 @@ impl Seat {
         (self.fleet.lock().wires.rtt / 2).max(WINDOW)
     }
 
-    fn count_refusal(&self) {
-        self.fleet.lock().ports[&self.address].refused += u64::from(self.is_honest);
+    /// Counts a publish that `took` so long, or was refused.
+    fn count_publish(&self, took: Option<Duration>) {
+        let port = &mut self.fleet.lock().ports[&self.address];
+        port.refused += u64::from(self.is_honest && took.is_none());
+        port.late += u64::from(self.is_honest && took > Some(TARGET));
     }
 
     fn report(&self, traffic: Traffic) {

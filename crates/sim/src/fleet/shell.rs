@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use base::{Instant, Now, codec};
-use mesh::{Command, Input, Machine, Output, Reply, Setup};
+use base::{Instant, Map, Now, codec};
+use mesh::{Call, Command, Input, Machine, Output, Reply, Setup};
 use transport::Clock;
 use transport::{Event, Options, Transport};
 
@@ -19,7 +19,8 @@ pub struct Shell {
     turn: Option<Instant>,
     wake: Instant,
     lateness: Duration,
-    asked: base::Map<mesh::Call, Instant>,
+    /// When each open publish was made.
+    publishes: Map<Call, Instant>,
 }
 
 impl Shell {
@@ -28,14 +29,6 @@ impl Shell {
         setup: Setup,
         build: impl FnOnce(Setup) -> Box<dyn Machine>,
     ) -> Self {
-        if base::trial!("WHY") {
-            eprintln!(
-                "node {} {:?} core {}",
-                setup.identity.id().prefix() % 10000,
-                seat.node,
-                seat.core
-            );
-        }
         let options = Options {
             identity: setup.identity.clone(),
             network: setup.charter.network(),
@@ -46,17 +39,8 @@ impl Shell {
             clock: Clock::start(),
         };
         let transport = Transport::over(Box::new(seat.clone()), options);
-        let (inputs, turn, wake, lateness) = Default::default();
-        Self {
-            core: build(setup),
-            transport,
-            seat,
-            inputs,
-            turn,
-            wake,
-            lateness,
-            asked: Default::default(),
-        }
+        let (inputs, turn, wake, lateness, publishes) = Default::default();
+        Self { core: build(setup), transport, seat, inputs, turn, wake, lateness, publishes }
     }
 
     fn take_turn(&mut self, now: Now, out: &mut Vec<Output>) {
@@ -98,28 +82,11 @@ impl Shell {
         let mut outputs = Vec::new();
         self.core.handle(now, input, &mut outputs);
         for output in &outputs {
-            if let Output::Reply { call, reply } = output
-                && let Reply::Published(result) = reply
-                && let Some(asked) = self.asked.swap_remove(call)
-                && self.seat.is_honest
-            {
-                let took =
-                    if result.is_ok() { now.instant - asked } else { Duration::from_secs(99) };
-                self.seat.fleet.lock().cores[self.seat.core].took.push(took);
-                if let Err(reason) = result
-                    && base::trial!("WHY")
-                {
-                    eprintln!(
-                        "refused {:?} core {} at {:?} after {:?}: {reason:?}",
-                        self.seat.node,
-                        self.seat.core,
-                        now.instant - Instant(0),
-                        now.instant - asked
-                    );
-                }
-            }
             match output {
-                Output::Reply { reply: Reply::Published(Err(_)), .. } => self.seat.count_refusal(),
+                Output::Reply { call, reply: Reply::Published(result) } => {
+                    let made = self.publishes.swap_remove(call).unwrap_or(now.instant);
+                    self.seat.count_publish(result.is_ok().then(|| now.instant - made));
+                }
                 Output::Dial { .. } => self.seat.work(now.instant, DIAL),
                 _ => {}
             }
@@ -136,8 +103,10 @@ impl Shell {
 impl Machine for Shell {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let is_prompt = matches!(input, Input::Stop) || !self.seat.is_slow();
-        if let Input::Command { call, .. } = &input {
-            self.asked.insert(*call, now.instant);
+        if let Input::Command { call, command: Command::Publish(_) | Command::PublishInTurn(_) } =
+            &input
+        {
+            self.publishes.insert(*call, now.instant);
         }
         match input {
             Input::Wake => {}

@@ -80,7 +80,6 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
         fleet.begin();
     }
     let before = Usage::of(&world, &honest);
-    base::TRIAL_UNITS.store(0, std::sync::atomic::Ordering::Relaxed);
     let frames: Vec<_> = honest.iter().map(|&node| world.traffic(node).frames).collect();
     let mut agreement = Agreement::new(&plan);
     let late = drive(&mut world, (&mut users, &mut agreement), &plan, &honest, &joiners, progress);
@@ -109,10 +108,6 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     users.read_back(&mut world, &alive);
     let held = check_disks(&world, &mut users, &[alive.as_slice(), &joiners].concat());
     extras.extend(figures::balance(&held, &users.ordinary));
-    let messages = held.iter().flatten().collect::<base::Set<_>>().len() as f64;
-    extras.insert("copies_a_message".into(), held.iter().flatten().count() as f64 / messages);
-    let units = base::TRIAL_UNITS.load(std::sync::atomic::Ordering::Relaxed);
-    extras.insert("units_a_publish".into(), units as f64 / messages);
     let most_deliveries = count_work(&mut world, &alive, &mut costs);
     let throttled_links = count_throttles(&mut world, &alive, &mut costs);
     let fan_out = most_deliveries as f64 / costs.hop_publishes.max(1) as f64;

@@ -343,7 +343,7 @@ impl Channel {
         let pressed = 2 * bytes >= self.congestion.size();
         let followed = self.flight.has_more();
         // A large request may only be waiting for the line, and would be dear to repeat.
-        let may_watch = base::trial!("WATCH") && bytes <= MAX_UNASKED && self.trip.shortest() > FAR;
+        let may_watch = bytes <= MAX_UNASKED && self.trip.shortest() > FAR && !node.is_full();
         self.flight.send(stamp, timeouts, self.paced.is_some(), |needs| {
             // The loss of any other packet of a page is shown by the next.
             let ends_read = needs.purpose == Purpose::History && (needs.request || !followed);
@@ -354,15 +354,16 @@ impl Channel {
             }
             let is_publish = needs.purpose == Purpose::Publish;
             let wait = if is_publish { node.wait_for_proofs(stamp) } else { Duration::ZERO };
-            let wants_watch = needs.copy && needs.is_relayed && may_watch;
+            let wants_watch = is_publish && needs.is_relayed && may_watch;
             let is_granted =
                 (needs.copy && may_add || wants_watch) && node.grant_packet(stamp, is_peer_busy);
-            let deserving = is_granted && may_add && !base::trial!("NO_COPIES");
+            let deserving = is_granted && may_add;
             needs.copy = deserving && has_room && node.grant_copy();
             self.tail = !needs.copy && (self.tail || deserving);
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
                 _ if wants_watch && is_granted => {
+                    // The peer acknowledges a lone segment at once.
                     let is_alone = self.thrift.quiet_for(stamp) > arrivals::ALONE * ACK_DELAY;
                     let held = if is_alone { Duration::ZERO } else { ACK_DELAY };
                     self.watch.add(stamp, self.trip.usual(node) + held);
@@ -570,7 +571,7 @@ impl Channel {
         self.overdue
     }
 
-    /// Whether a relay has just become [late in taking a request](watch). Ask after each timer.
+    /// Whether a relay has just become [late in taking a publish](watch). Ask after each timer.
     pub fn take_lag(&mut self, now: Instant) -> bool {
         self.watch.take_lag(now)
     }

@@ -16,6 +16,7 @@ struct End {
     /// The number of each frame read, and when.
     frames: Vec<(u32, Instant)>,
     reading: bool,
+    lags: Vec<Instant>,
     broken: Option<Broken>,
 }
 
@@ -56,6 +57,7 @@ impl Pair {
             node: Lateness::default(),
             frames: Vec::new(),
             reading: true,
+            lags: Vec::new(),
             broken: None,
         };
         let (path, rng, loses) = (BTreeMap::new(), fastrand::Rng::with_seed(1), Box::new(loses));
@@ -101,6 +103,7 @@ impl Pair {
         let (now, end) = (self.now, &mut self.ends[at]);
         if end.channel.timer().is_some_and(|timer| timer <= now) {
             end.broken = end.channel.on_timer(now, &mut end.node).err();
+            end.lags.extend(end.channel.take_lag(now).then_some(now));
         }
         self.read(at);
         let End { channel, node, broken, .. } = &mut self.ends[at];
@@ -218,13 +221,35 @@ fn a_second_copy_hides_a_loss_until_the_link_has_proved_clean() {
 
 #[test]
 fn a_read_is_asked_twice_only_by_a_node_with_cpu_to_spare() {
-    for (has_cores, wait_ms, packets) in [(true, 0, 2), (true, 3, 1), (false, 0, 1)] {
+    for (has_cores, load, wait_ms, packets) in
+        [(true, 0.1, 0, 2), (true, 0.1, 3, 1), (true, 0.5, 0, 1), (false, 0.1, 0, 1)]
+    {
         let mut pair = Pair::new(|_| false);
-        pair.ends[0].node.has_cores = has_cores;
+        (pair.ends[0].node.has_cores, pair.ends[0].node.machine_load) = (has_cores, load);
         (0..50).for_each(|_| pair.ends[0].node.on_wait(pair.now, wait_ms * MS));
         pair.send(0, request(), 0, 100);
         pair.run(MS);
         assert_eq!(pair.packets, packets);
+    }
+}
+
+#[test]
+fn only_a_relay_that_is_slower_than_a_sound_one_lags() {
+    let publish = Handling { answer: Answer::Relayed, ..Urgency::Urgent.into() };
+    for (gap, lags_after) in [(1000, 54), (100, 78)] {
+        let mut pair = Pair { jitter_us: 2500, ..Pair::new(|_| false) };
+        for number in 0..20 {
+            pair.send(0, publish, number, 300);
+            pair.run(gap * MS);
+        }
+        assert_eq!(pair.ends[0].lags, []);
+        pair.ends[0].channel.trip.set_backlog(pair.now, 500 * MS);
+        let sent = pair.now;
+        pair.one_way = 60 * MS;
+        pair.send(0, publish, 20, 300);
+        pair.run(1000 * MS);
+        let [lag] = pair.ends[0].lags[..] else { panic!("{:?}", pair.ends[0].lags) };
+        assert!((lag - sent).abs_diff(lags_after * MS) < 2 * MS, "{:?}", lag - sent);
     }
 }
 
@@ -487,9 +512,10 @@ fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
 }
 
 #[test]
-fn a_dead_relay_shows_within_two_round_trips_unless_the_node_is_short_of_cpu() {
-    for (wait, overdue) in [(Duration::ZERO, true), (3 * MS, false)] {
-        let mut pair = Pair::new(|_| true);
+fn a_dead_relay_shows_within_two_round_trips_unless_the_machine_is_full() {
+    for (wait, load, overdue) in [(0, 0.0, true), (3, 0.5, true), (3, 0.95, false)] {
+        let (mut pair, wait) = (Pair::new(|_| true), wait * MS);
+        pair.ends[0].node.machine_load = load;
         (0..50).for_each(|_| pair.ends[0].node.on_wait(pair.now, wait));
         pair.send(0, Handling { answer: Answer::Relayed, ..Urgency::Urgent.into() }, 0, 100);
         pair.run(80 * MS);
@@ -604,6 +630,7 @@ fn a_node_that_waits_for_its_own_cpu_keeps_a_silent_link_for_eight_seconds() {
 fn a_fare_is_due_once_its_frame_begins_to_leave() {
     let (mut outbox, fare) = (Outbox::default(), |send| mesh::Price { send, ..<_>::default() });
     let needs = Needs {
+        is_relayed: false,
         is_first: false,
         is_upload: false,
         ack_within: <_>::default(),

@@ -1,4 +1,4 @@
-//! Finds a relay that is slow to take a request, in time for another to be asked.
+//! Finds a relay that is slow to take a publish, in time for another to be asked.
 //!
 //! Most links are used too seldom to know that beforehand, and the answer is a round trip further
 //! off than the acknowledgement. Unlike a timeout, this makes no allowance for the link's slowness.
