@@ -144,6 +144,8 @@ pub struct Links {
     changed_at: Instant,
     last_heard: Instant,
     unanswered_losses: usize,
+    /// Since when most links have been silent.
+    cut_off: Option<Instant>,
 }
 
 /// What every part may ask.
@@ -188,7 +190,9 @@ impl Links {
     }
 
     pub fn ready_to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
-        self.to(peer).filter(|(_, link)| link.is_ready())
+        // No other way leads to our own keepers, which may be on our side of a cut.
+        let is_usable = |link: &Link| link.role == Role::Keeper || !self.is_spared(link);
+        self.to(peer).filter(|(_, link)| link.is_ready() && is_usable(link))
     }
 
     /// The link over which `store` may be asked for streams: a ready one, or a shortcut.
@@ -217,6 +221,16 @@ impl Links {
         self.open.is_empty() || is_silent && self.unanswered_losses >= Self::ISOLATING_LOSSES
     }
 
+    /// Whether most neighbours are out of reach, though a few may not be.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off.is_some()
+    }
+
+    /// Whether using `link` would likely only lose it, since it has not been heard during a cut.
+    pub fn is_spared(&self, link: &Link) -> bool {
+        self.cut_off.is_some_and(|since| link.last_heard <= since)
+    }
+
     /// The best ready neighbour through which `position` is within `relays` relays, and the number
     /// of relays on that path: an entry in its cell, or else any neighbour, which has entries too.
     /// `penalty` says, in hops, how much worse a link is than its place suggests, or rules it out.
@@ -229,7 +243,7 @@ impl Links {
         let mut weigh = |id: LinkId| {
             let link = &self[id];
             let needed = link.cell.distance(position) + 1;
-            let usable = needed <= relays && link.is_ready();
+            let usable = needed <= relays && link.is_ready() && !self.is_spared(link);
             Some((f32::from(needed) + usable.then(|| penalty(id, link))??, id, needed))
         };
         let cheaper = |a: &(f32, LinkId, u8), b: &(f32, LinkId, u8)| a.0.total_cmp(&b.0);
@@ -277,6 +291,10 @@ impl Links {
 
     pub fn unanswered_losses(&self) -> usize {
         self.unanswered_losses
+    }
+
+    pub fn set_cut_off(&mut self, since: Option<Instant>) {
+        self.cut_off = since;
     }
 
     pub fn count_loss(&mut self) {

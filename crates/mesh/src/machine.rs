@@ -28,7 +28,8 @@ pub enum Input {
     Wake,
     /// The last input. The saves that it brings should be finished.
     Stop,
-    /// A connection is up, and `peer` has proved that it holds its key.
+    /// A connection is up, and `peer` has proved that it holds its key. One that fell silent may come
+    /// back so without a dial, under a new id. Both ends may then count as having `dialed`.
     LinkUp {
         link: LinkId,
         peer: NodeId,
@@ -151,6 +152,7 @@ pub enum Output {
         is_pressing: bool,
     },
     /// Asks with one tiny packet whether `peer` is at `address`. Nothing follows if it is not.
+    /// If it is, [`Input::KnockAnswered`] does or, where both have the keys of a lost link, [`Input::LinkUp`].
     Knock {
         address: SocketAddr,
         peer: NodeId,

@@ -29,6 +29,8 @@ pub enum Event {
         peer: NodeId,
         address: SocketAddr,
         dialed: bool,
+        /// It is a later generation, and took no handshake.
+        is_renewed: bool,
     },
     Down {
         link: LinkId,
@@ -85,7 +87,7 @@ impl Event {
     /// What the core is told of it, unless it is a batch.
     pub fn into_input(self) -> Option<Input> {
         Some(match self {
-            Self::Up { link, peer, address, dialed } => {
+            Self::Up { link, peer, address, dialed, .. } => {
                 Input::LinkUp { link, peer, address, dialed }
             }
             Self::Down { link } => Input::LinkDown { link },

@@ -19,6 +19,8 @@ const ATTEMPTS: [Duration; 4] = [
     Duration::from_millis(800),
     Duration::from_millis(1000),
 ];
+/// The first attempts of a dial only knock, if a session rests there.
+const KNOCKING_ATTEMPTS: usize = 2;
 /// How long an answered call may take to finish.
 const CALL_LIFE: Duration = Duration::from_secs(4);
 /// More calls of the loopback's size at once could fill a socket's buffer.
@@ -39,6 +41,8 @@ pub struct Greeted {
 
 pub enum Action {
     Send(SocketAddr, Vec<u8>),
+    /// With whether it is pressing.
+    Knock(SocketAddr, NodeId, bool),
     DialFailed(SocketAddr),
     OtherVersion(SocketAddr, u16),
 }
@@ -65,6 +69,8 @@ struct Dial {
     /// It tries the loopback's size too.
     local: bool,
     is_pressing: bool,
+    /// A session rests there, so a knock may spare the handshake.
+    has_keys: bool,
     /// When each attempt was made.
     attempts: Vec<Instant>,
 }
@@ -124,6 +130,7 @@ impl Greeter {
         expected: Option<NodeId>,
         local: bool,
         is_pressing: bool,
+        has_keys: bool,
     ) {
         let route = Route { address, number: random(), dialed: true };
         let local = local && self.dials.len() < LARGE_CALLS;
@@ -138,6 +145,7 @@ impl Greeter {
                 cookie: None,
                 local,
                 is_pressing,
+                has_keys,
                 attempts: vec![now],
             },
         );
@@ -147,7 +155,13 @@ impl Greeter {
     /// All attempts but the last try large packets, since the first may have found nobody there,
     /// and every second one tries the safe size. The largest goes first, and the first answer decides.
     fn call(&mut self, route: Route) {
-        let Dial { message, cookie, local, is_pressing, attempts, .. } = &self.dials[&route];
+        let dial @ Dial { message, cookie, local, is_pressing, attempts, .. } = &self.dials[&route];
+        if let Some(peer) = dial.expected.filter(|_| dial.has_keys) {
+            self.actions.push_back(Action::Knock(route.address, peer, *is_pressing));
+            if attempts.len() <= KNOCKING_ATTEMPTS {
+                return;
+            }
+        }
         let attempt = attempts.len() as u8 - 1;
         let marked = if *is_pressing { attempt | packet::PRESSING } else { attempt };
         let call = Call { network: self.network, attempt: marked, cookie: *cookie, noise: message };
@@ -156,6 +170,26 @@ impl Greeter {
         let sizes = sizes.into_iter().filter_map(|(size, is_tried)| is_tried.then_some(size));
         let calls = sizes.map(|size| packet::call(route.number, &call, size));
         self.actions.extend(calls.map(|packet| Action::Send(route.address, packet)));
+    }
+
+    /// Has the dials to `address` call at once, since our keys are of no use there.
+    pub fn on_keys_lost(&mut self, now: Instant, address: SocketAddr) {
+        let dials = self.dials.iter().filter(|(route, it)| route.address == address && it.has_keys);
+        for route in Vec::from_iter(dials.map(|(&route, _)| route)) {
+            let dial = &mut self.dials[&route];
+            dial.has_keys = false;
+            if dial.attempts.len() <= KNOCKING_ATTEMPTS {
+                *dial.attempts.last_mut().expect("a dial begins with one") = now;
+                self.call(route);
+            }
+        }
+    }
+
+    /// Ends a dial to `peer` at `address` without a word. Returns whether there was one.
+    pub fn hang_up(&mut self, address: SocketAddr, peer: NodeId) -> bool {
+        let before = self.dials.len();
+        self.dials.retain(|route, dial| route.address != address || dial.expected != Some(peer));
+        self.dials.len() < before
     }
 
     pub fn timer(&self) -> Option<Instant> {

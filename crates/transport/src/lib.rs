@@ -10,6 +10,7 @@ mod cipher;
 pub mod clock;
 mod config;
 mod cores;
+mod generations;
 #[cfg(test)]
 mod golden;
 mod greeter;
@@ -25,6 +26,7 @@ mod packet;
 mod random;
 mod rate;
 mod rest;
+mod session;
 mod socket;
 mod traffic;
 mod tunnels;
@@ -47,9 +49,10 @@ use mesh::{Lane, LinkId, Output, Urgency};
 
 pub use self::api::{Event, Options};
 pub use self::channel::MAX_BATCH;
-use self::channel::{Broken, Flow};
+use self::channel::{Broken, Flow, SILENT};
 pub use self::clock::Clock;
 pub use self::config::Impairment;
+use self::generations::Resting;
 use self::greeter::{Action, Greeted, Greeter};
 use self::handling::UsualAge;
 pub use self::handling::{Answer, Handling};
@@ -58,10 +61,11 @@ use self::link::{Link, Phase};
 use self::links::Links;
 pub use self::load::Meter;
 use self::pace::Pace;
-use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route};
+use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Renewal, Route};
 pub use self::random::random;
 pub use self::rate::Rate;
 use self::rest::Rest;
+use self::session::Session;
 pub use self::socket::KERNEL_BUFFER;
 use self::socket::Socket;
 use self::traffic::Kind;
@@ -99,6 +103,7 @@ pub struct Transport {
     /// The tokens of the calls back that the core waits for.
     awaited: HashSet<u64>,
     links: Links,
+    resting: Resting,
     readers: Readers,
     writers: Writers,
     lateness: Lateness,
@@ -138,6 +143,7 @@ impl Transport {
             knocked: HashSet::new(),
             awaited: HashSet::new(),
             links: Links::default(),
+            resting: Resting::default(),
             readers: Readers::new(),
             writers: Writers::new(uplink.map(|rate| rate.0)),
             lateness: Lateness::default(),
@@ -201,22 +207,34 @@ impl Transport {
         let to = socket::canonical(address);
         self.pace.on_dial(now);
         self.review_pace(now);
+        let is_local = self.widest(to) > ETHERNET_SIZE;
+        let has_keys = peer.is_some_and(|peer| self.resting.at(to, &peer).is_some());
         match self.links.len() + self.greeter.dials() < MAX_LINKS {
-            true => self.greeter.dial(now, to, peer, self.widest(to) > ETHERNET_SIZE, is_pressing),
+            true => self.greeter.dial(now, to, peer, is_local, is_pressing, has_keys),
             false => self.events.push_back(Event::DialFailed { address }),
         }
     }
 
-    /// Answered by [`Event::KnockAnswered`] if `peer` is there and has time, and no packet is lost.
+    /// If `peer` is there and has time, and no packet is lost, this is answered by [`Event::Up`] where
+    /// both ends have kept their session, and else by [`Event::KnockAnswered`].
     pub fn knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId) {
-        let route = Route { address: socket::canonical(address), number: [0; 4], dialed: true };
-        let knock = packet::short(route, Body::Knock(peer.prefix().to_be_bytes()));
+        let address = socket::canonical(address);
         if self.knocked.len() >= MAX_KNOCKED {
             self.knocked.clear();
         }
-        self.knocked.insert(route.address);
+        self.knocked.insert(address);
         self.review_pace(now);
-        self.send_plain(now, route.address, None, &knock);
+        self.send_knock(now, address, peer, false);
+    }
+
+    fn send_knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId, is_pressing: bool) {
+        let backlog = self.lateness.backlog(now);
+        let body = Body::Knock(peer.prefix().to_be_bytes());
+        let (knock, local_ip) = match self.resting.at(address, &peer) {
+            Some(session) => (session.offer(now, body, is_pressing, backlog), session.local_ip),
+            None => (packet::short(Route { address, number: [0; 4], dialed: true }, body), None),
+        };
+        self.send_plain(now, address, local_ip, &knock);
     }
 
     fn review_pace(&mut self, now: Instant) {
@@ -240,7 +258,7 @@ impl Transport {
         let Some(link) = self.links.get(id) else { return };
         link.rank = rank;
         if rank < NEWCOMER {
-            self.greeter.remember(link.route.address);
+            self.greeter.remember(link.session.route.address);
         }
     }
 
@@ -265,17 +283,23 @@ impl Transport {
 
     /// Closes a link at once, tells its peer, and reports it as down.
     pub fn abort(&mut self, now: Instant, id: LinkId, reason: Broken) {
-        let Some(link) = self.links.remove(id) else { return };
-        self.lateness.on_link_down(id);
-        tracing::debug!(address = %link.route.address, reason, "closing a link");
+        let Some(link) = self.remove(id) else { return };
+        let Session { route, local_ip, .. } = link.session;
+        tracing::debug!(address = %route.address, reason, "closing a link");
         if link.phase != Phase::Ending {
             // Nothing else tells a quiet peer.
-            (0..=u8::from(link.channel.is_lossy()))
-                .for_each(|_| self.reset(now, link.route, link.local_ip));
+            (0..=u8::from(link.channel.is_lossy())).for_each(|_| self.reset(now, route, local_ip));
         }
+    }
+
+    /// Reports the link as down, unless the core has closed it.
+    fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
+        let link = self.links.remove(id)?;
+        self.lateness.on_link_down(id);
         if matches!(link.phase, Phase::Up | Phase::Ending) {
             self.events.push_back(Event::Down { link: id });
         }
+        Some(link)
     }
 
     /// Tells every peer that this node is going.
@@ -316,17 +340,23 @@ impl Transport {
         self.traffic.wire_bytes_received += size as u64;
         let route = |number, dialed| Route { address: from, number, dialed };
         let (route, body, head_length) = match Packet::parse(&bytes) {
-            Some(Packet::Short(Head { number, body: Body::Knock(sought), .. }, _)) => {
+            Some(Packet::Short(Head { from_dialer, number, body: Body::Knock(sought) }, _)) => {
+                let is_pressing = Renewal::of(&bytes).is_some_and(|it| it.0.is_pressing);
                 if sought == self.id.prefix().to_be_bytes()
-                    && self.pace.invites(now, self.lateness.backlog(now))
+                    && !self.on_offer(now, route(number, !from_dialer), &bytes)
+                    && (is_pressing || self.pace.invites(now, self.lateness.backlog(now)))
                 {
                     let here = packet::short(route(number, false), Body::Here);
                     self.send_plain(now, from, local_ip, &here);
                 }
                 return;
             }
-            Some(Packet::Short(Head { body: Body::Here, .. }, _)) => {
-                // Anybody can send these.
+            Some(Packet::Short(Head { number, body: Body::Here, .. }, _)) => {
+                // Anybody can send these, but few know a session's number.
+                let mut ways = [true, false].into_iter();
+                if ways.any(|dialed| self.resting.take(route(number, dialed)).is_some()) {
+                    self.greeter.on_keys_lost(now, from);
+                }
                 if self.knocked.remove(&from) {
                     self.events.push_back(Event::KnockAnswered { address: from });
                 }
@@ -363,36 +393,40 @@ impl Transport {
             }
             None => return,
         };
-        let id = self.links.on(route).or_else(|| {
-            let greeted = self.greeter.on_packet(now, route, &body, size)?;
-            Some(self.open(now, route, local_ip, greeted))
-        });
-        match (id.and_then(|id| self.links.touch(id)), body) {
-            (Some(link), Body::Sealed(stamp) | Body::Finish(stamp, _)) => {
-                let result = link.on_sealed(
-                    now,
-                    stamp.into(),
-                    bytes.split_at_mut(head_length),
-                    &mut self.lateness,
-                );
-                let id = link.id;
-                self.follow_up(now, id, result);
-            }
-            (Some(link), Body::Reset(token)) if link.is_reset_by(&token) => match link.phase {
-                Phase::Lingering { .. } => {
-                    let id = link.id;
-                    self.links.remove(id);
-                    self.lateness.on_link_down(id);
-                }
-                _ => link.phase = Phase::Ending,
-            },
+        if let Body::Reset(token) = body {
+            return self.on_reset(now, route, &token, &bytes);
+        }
+        let is_known = self.links.on(route).is_some() || self.resting.on(route).is_some();
+        if !is_known && let Some(greeted) = self.greeter.on_packet(now, route, &body, size) {
+            self.open(now, route, local_ip, greeted);
+        }
+        let Some((stamp, generation)) = body.seal() else { return };
+        let id = self.link_for(now, (route, generation), (stamp, &bytes, head_length));
+        if let Some(link) = id.and_then(|id| self.links.touch(id)) {
+            let parts = bytes.split_at_mut(head_length);
+            let (id, result) = (link.id, link.on_sealed(now, stamp, parts, &mut self.lateness));
+            self.follow_up(now, id, result);
+        } else if self.resting.on(route).is_some() {
+            self.offer_renewal(now, route);
+        } else if size > 28 && self.links.on(route).is_none() && !self.greeter.is_greeting(route) {
             // A reset is shorter than any sealed packet, so a forged sender gains nothing by it.
-            (None, Body::Sealed(_) | Body::Finish(..))
-                if size > 28 && !self.greeter.is_greeting(route) =>
-            {
-                self.reset(now, route, local_ip);
-            }
-            _ => {}
+            self.reset(now, route, local_ip);
+        }
+    }
+
+    fn on_reset(&mut self, now: Instant, route: Route, token: &packet::Token, packet: &[u8]) {
+        if self.on_offer(now, route, packet) {
+            return;
+        }
+        if self.resting.on(route).is_some_and(|it| it.is_reset_by(token)) {
+            self.resting.take(route);
+            return self.greeter.on_keys_lost(now, route.address);
+        }
+        let link = self.links.on(route).and_then(|id| self.links.touch(id));
+        let Some(link) = link.filter(|it| it.session.is_reset_by(token)) else { return };
+        match (link.phase, link.id) {
+            (Phase::Lingering { .. }, id) => _ = self.remove(id),
+            _ => link.phase = Phase::Ending,
         }
     }
 
@@ -403,28 +437,29 @@ impl Transport {
         if is_wide { packet::LOOPBACK_SIZE } else { ETHERNET_SIZE }
     }
 
-    fn open(
-        &mut self,
-        now: Instant,
-        route: Route,
-        local_ip: Option<IpAddr>,
-        greeted: Greeted,
-    ) -> LinkId {
+    fn open(&mut self, now: Instant, route: Route, local_ip: Option<IpAddr>, greeted: Greeted) {
         self.review_pace(now);
         let size = packet::size_within(greeted.peer.carried.min(self.widest(route.address)));
-        let link =
-            self.links.insert(|id| Link::new(now, (id, route), greeted, size, self.keep_alive));
-        link.local_ip = local_ip;
-        let (peer, Route { address, dialed, .. }) = (link.peer, route);
+        let (session, finish) = Session::new(greeted, (route, local_ip), size);
+        let (peer, Route { address, dialed, .. }) = (session.peer, route);
+        self.resting.remove(&peer);
+        let link = self.links.insert(|id| Link::new(now, id, session, finish, self.keep_alive));
         tracing::debug!(%address, %peer, dialed, "a link is up");
-        self.events.push_back(Event::Up { link: link.id, peer, address, dialed });
-        link.id
+        self.events.push_back(Event::Up {
+            link: link.id,
+            peer,
+            address,
+            dialed,
+            is_renewed: false,
+        });
     }
 
     /// Acts on what a packet or a timer has done to a link.
     fn follow_up(&mut self, now: Instant, id: LinkId, result: Result<(), Broken>) {
-        if let Err(reason) = result {
-            return self.abort(now, id, reason);
+        match result {
+            Ok(()) => {}
+            Err(SILENT) => return self.on_silence(now, id),
+            Err(reason) => return self.abort(now, id, reason),
         }
         let Some(link) = self.links.get(id) else { return };
         self.readers.offer(link);
@@ -446,6 +481,7 @@ impl Transport {
         while let Some(action) = self.greeter.poll() {
             match action {
                 Action::Send(to, packet) => self.send_plain(now, to, None, &packet),
+                Action::Knock(to, peer, is_pressing) => self.send_knock(now, to, peer, is_pressing),
                 Action::OtherVersion(address, protocol) => {
                     self.events.push_back(Event::OtherVersion { address, protocol })
                 }
@@ -531,7 +567,7 @@ impl Transport {
         let length = link.channel.push(now, handling, self.writers.batch(), encode);
         self.traffic.count_frame(now, &mut link.usage, handling.purpose, length);
         if link.channel.bytes().0 > MAX_LINK_BACKLOG {
-            tracing::warn!(address = %link.route.address, "a peer is too far behind");
+            tracing::warn!(address = %link.session.route.address, "a peer is too far behind");
             return self.abort(now, id, "too far behind");
         }
         self.writers.offer(now, link);

@@ -1,17 +1,15 @@
-//! One link: its channel, sealed under the keys of its handshake.
+//! One link: its channel, sealed under the keys of its session.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
-use base::{Fading, Instant, NodeId, codec};
+use base::{Fading, Instant, codec};
 use mesh::{Lane, LinkId};
 
 use super::channel::{Broken, Channel, Flow, Packet};
 use super::cipher::TAG;
-use super::greeter::Greeted;
 use super::lateness::Lateness;
-use super::noise::{self, Keys};
-use super::packet::{Body, Head, Route, SEALED_HEAD, Token};
+use super::packet::{Body, Head, Route, SEALED_HEAD};
+use super::session::Session;
 use super::traffic::{Kind, Traffic, Usage};
 use super::turns::NEWCOMER;
 use super::wire::{Outlet, Train};
@@ -23,6 +21,8 @@ const LINGER: Duration = Duration::from_secs(1);
 const SLOWNESS_STEP: Duration = Duration::from_millis(4);
 /// What the last message of the handshake takes in a head, besides itself.
 const FINISH_LENGTH: usize = 2;
+/// No silence is shorter. A peer that renews sooner needs a handshake, and so meets the limits on those.
+const SHORTEST_GENERATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
@@ -50,8 +50,8 @@ pub struct Queued {
 
 pub struct Link {
     pub id: LinkId,
-    pub peer: NodeId,
-    pub route: Route,
+    pub session: Session,
+    since: Instant,
     pub channel: Channel,
     pub phase: Phase,
     pub rank: u8,
@@ -63,31 +63,30 @@ pub struct Link {
     pub overdue: bool,
     slowness: Fading,
     backlog: Fading,
-    /// Where the peer's packets come to.
-    pub local_ip: Option<IpAddr>,
-    keys: Keys,
-    /// The largest UDP payload.
-    size: usize,
     /// The last message of the handshake, until the peer shows that it has that.
     finish: Option<Vec<u8>>,
-    peers_reset: Token,
 }
 
 impl Link {
     pub fn new(
         now: Instant,
-        (id, route): (LinkId, Route),
-        Greeted { keys, peer, finish }: Greeted,
-        size: usize,
+        id: LinkId,
+        session: Session,
+        finish: Option<Vec<u8>>,
         keep_alive: Option<Duration>,
     ) -> Self {
-        let room =
-            size - SEALED_HEAD - TAG - finish.as_ref().map_or(0, |it| it.len() + FINISH_LENGTH);
+        let longer_head = match &finish {
+            Some(finish) => finish.len() + FINISH_LENGTH,
+            None if session.generation > 0 => codec::encoded_len(&session.generation),
+            None => 0,
+        };
+        let room = session.size - SEALED_HEAD - longer_head - TAG;
+        let since = now.max(session.last_stamp());
         Self {
             id,
-            peer: peer.id,
-            route,
-            channel: Channel::new(now, peer.trip, room, keep_alive),
+            channel: Channel::new(since, session.trip, room, keep_alive),
+            session,
+            since,
             phase: Phase::Up,
             rank: NEWCOMER,
             queued: Queued::default(),
@@ -96,16 +95,30 @@ impl Link {
             overdue: false,
             slowness: Fading::default(),
             backlog: Fading::default(),
-            local_ip: None,
-            keys,
-            size,
             finish,
-            peers_reset: peer.reset,
         }
     }
 
-    pub fn is_reset_by(&self, token: &Token) -> bool {
-        noise::is_same(token, &self.peers_reset)
+    /// Whether the path is known to carry packets of the session's size. It may have narrowed while
+    /// it was silent, or have fallen silent for that. So a later generation pads its packets until then.
+    fn is_proven(&self) -> bool {
+        self.session.generation == 0 || self.channel.echoed() > self.since
+    }
+
+    /// Whether the session is worth keeping after this generation.
+    pub fn may_rest(&self, now: Instant) -> bool {
+        self.phase == Phase::Up
+            && self.channel.voice.is_some()
+            && self.is_proven()
+            && now - self.since >= SHORTEST_GENERATION
+            && self.session.generation < u32::MAX
+    }
+
+    pub fn into_session(self) -> Session {
+        let (generation, trip) = (self.session.generation + 1, self.channel.shortest_trip());
+        let mut session = self.session;
+        (session.generation, session.trip) = (generation, trip);
+        session
     }
 
     /// Takes a sealed packet. One that does not open is ignored.
@@ -113,13 +126,13 @@ impl Link {
         &mut self,
         now: Instant,
         stamp: Instant,
-        (head, sealed): (&mut [u8], &mut [u8]),
+        parts: (&mut [u8], &mut [u8]),
         node: &mut Lateness,
     ) -> Result<(), Broken> {
         if self.channel.is_copy(stamp) || self.phase == Phase::Ending {
             return Ok(());
         }
-        let Some(opened) = self.keys.receiving.open(stamp, head, sealed) else { return Ok(()) };
+        let Some(opened) = self.session.open(stamp, parts) else { return Ok(()) };
         let (contents, _padding) =
             codec::decode_prefix(opened).map_err(|_| "a packet is garbled")?;
         if let Some(finish) = self.finish.take() {
@@ -193,7 +206,7 @@ impl Link {
             self.channel.ping();
         }
         let (may_copy, mut total) = (may_copy && self.rank <= NEWCOMER, 0);
-        let mut train = Train::new(outlet, now, self.route.address, self.local_ip);
+        let mut train = Train::new(outlet, now, self.session.route.address, self.session.local_ip);
         while self.phase != Phase::Ending
             && let Some(packet) = self.channel.poll(now, node, may_copy)
         {
@@ -211,22 +224,22 @@ impl Link {
     }
 
     fn seal(&mut self, Packet { stamp, contents, .. }: &Packet, buffer: &mut Vec<u8>) {
+        let Session { route: Route { dialed, number, .. }, generation, size, .. } = self.session;
         let body = match &self.finish {
             Some(finish) => Body::Finish((*stamp).into(), finish),
+            None if generation > 0 => Body::Renewed((*stamp).into(), generation),
             None => Body::Sealed((*stamp).into()),
         };
-        let (start, Route { dialed, number, .. }) = (buffer.len(), self.route);
+        let start = buffer.len();
         codec::encode_into(&Head { from_dialer: dialed, number, body }, buffer);
-        let middle = buffer.len();
+        let head = buffer.len() - start;
         codec::encode_into(contents, buffer);
-        let full = start + self.size - TAG;
+        let full = start + size - TAG;
         debug_assert!(buffer.len() <= full, "the channel keeps to its room");
         // Packets of one size leave in one system call.
-        if full - buffer.len() < self.size / 16 {
+        if full - buffer.len() < size / 16 || !self.is_proven() {
             buffer.resize(full, 0);
         }
-        let (head, body) = buffer[start..].split_at_mut(middle - start);
-        let tag = self.keys.sending.seal(*stamp, head, body);
-        buffer.extend(tag);
+        self.session.seal(*stamp, buffer, (start, head));
     }
 }

@@ -28,14 +28,14 @@ impl Links {
     pub fn insert(&mut self, link: impl FnOnce(LinkId) -> Link) -> &mut Link {
         self.serial += 1;
         let link = Box::new(link(LinkId(self.serial)));
-        self.routes.insert(link.route, link.id);
+        self.routes.insert(link.session.route, link.id);
         self.all.insert(link.id, link);
         self.touch(LinkId(self.serial)).expect("it was just inserted")
     }
 
     pub fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let link = self.all.swap_remove(&id)?;
-        self.routes.remove(&link.route);
+        self.routes.remove(&link.session.route);
         self.bytes -= link.queued.bytes;
         Some(link)
     }

@@ -9,6 +9,8 @@ use base::{Instant, codec};
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
+use crate::channel::Delay;
+
 /// The version of everything that crosses a link: `LP`, and its number.
 pub const VERSION: u32 = 0x4c50_0000 | mesh::frame::PROTOCOL as u32;
 /// The UDP payload that every path carries, and the largest in a packet of 1,500 bytes.
@@ -64,6 +66,39 @@ pub enum Body<'a> {
     Here,
     /// The token that the receiver asked for, to learn whether a stranger could reach it.
     CallBack([u8; 8]),
+    /// As `Sealed`, in this generation. It is sent only to a peer that has shown that it knows of those.
+    Renewed(WireStamp, u32),
+}
+
+impl Body<'_> {
+    /// The stamp and the generation of a sealed packet.
+    pub fn seal(&self) -> Option<(Instant, u32)> {
+        match *self {
+            Self::Sealed(stamp) | Self::Finish(stamp, _) => Some((stamp.into(), 0)),
+            Self::Renewed(stamp, generation) => Some((stamp.into(), generation)),
+            _ => None,
+        }
+    }
+}
+
+/// May follow a knock or a reset, where 0.4.0 skips it. A tag follows, which seals the whole packet.
+#[derive(Serialize, Deserialize)]
+pub struct Renewal {
+    /// The least that the sender will take part in.
+    pub generation: u32,
+    /// As [`PRESSING`].
+    pub is_pressing: bool,
+    /// The sender's, so that the answer is not sent again while it waits to be read.
+    pub backlog: Delay,
+    pub stamp: WireStamp,
+}
+
+impl Renewal {
+    /// With the length of the packet before its tag.
+    pub fn of(packet: &[u8]) -> Option<(Self, usize)> {
+        let ((_, renewal), tag) = codec::decode_prefix::<(Head, Self)>(packet).ok()?;
+        Some((renewal, packet.len() - tag.len()))
+    }
 }
 
 /// Six bytes of microseconds last for eight years.

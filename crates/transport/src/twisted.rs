@@ -34,7 +34,7 @@ fn no_message_of_a_handshake_makes_either_side_panic() {
     let mut greeted = Vec::new();
     for mut rng in twists::seeds(500).map(Rng::with_seed) {
         let (rng, mut greeter) = (&mut rng, Greeter::new(ours.clone(), network));
-        greeter.dial(now, address, None, false, false);
+        greeter.dial(now, address, None, false, false, false);
         let Some(Action::Send(_, datagram)) = greeter.poll() else { panic!("it has not called") };
         Packet::parse(&[twists::bytes(rng, &datagram[..64]), datagram.clone()].concat());
         let Some(Packet::Call(number, call)) = Packet::parse(&datagram) else { panic!("no call") };

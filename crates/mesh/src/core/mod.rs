@@ -256,8 +256,14 @@ impl Core {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
             }
             Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
-            Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::Lagging { link } => self.transfer.handle_lagging(link),
+            Input::Overdue { link, overdue } => {
+                self.on_overdue(link, overdue);
+                self.overlay(|overlay, cx| match overdue {
+                    true => overlay.on_silent(cx, link),
+                    false => overlay.on_heard_again(cx, link),
+                })
+            }
             Input::OtherVersion { address, protocol } => {
                 self.mismatches.note(self.now.instant, address, protocol)
             }

@@ -3,7 +3,8 @@
 //! First tries share a small window, which answers move along, and keep to the CPU's pace. Further tries need a token as well.
 //! A link that comes back earns two, so after a heal the rest follow within a few round trips.
 //! Some neighbours are always down, so one that was lost or has not answered a dial gets only knocks
-//! until it answers one, which it does when it has time for a link.
+//! until it answers one, which it does when it has time for a link. If both have kept the lost link's
+//! keys, that answer is the link. So knocks keep to the pace too.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -48,11 +49,14 @@ pub struct Dial {
     pub pause: Duration,
     /// It is wanted until it answers, so a knock will do. Of a chosen one: only knock.
     pub knock: bool,
+    /// Our own work needs no link to it, so others go first.
+    pub can_wait: bool,
 }
 
 impl Dial {
     pub fn at(address: SocketAddr) -> Self {
-        Self { peer: None, address, pressing: false, in_doubt: false, pause: REDIAL, knock: false }
+        let (pressing, in_doubt, knock, can_wait) = Default::default();
+        Self { peer: None, address, pressing, in_doubt, pause: REDIAL, knock, can_wait }
     }
 
     pub fn to(contact: Contact) -> Self {
@@ -126,7 +130,8 @@ impl Dialer {
         // The longest wait goes first among those that have failed often.
         dials.sort_by_cached_key(|dial| {
             let last = self.attempts.get(&dial.address);
-            (!dial.pressing, last.map(|it| (it.tries.min(4), it.at)))
+            let is_invited = last.is_some_and(|it| it.reply == Reply::Knock);
+            (!dial.pressing, !is_invited, last.map(|it| (it.tries.min(4), dial.can_wait, it.at)))
         });
         let gap = if dials.len() > FEW { self.gap } else { Duration::ZERO };
         let most_pauses =
@@ -149,15 +154,13 @@ impl Dialer {
             let is_due = if dial.pressing { pressing } else { all } < WINDOW
                 && last.is_none_or(|it| is_invited || rested(it));
             let turn = self.last_turn.map_or(now, |it| it + gap).max(now - TURNS_KEPT);
-            let is_held = is_due && turn > now && !(dial.pressing || dial.knock);
+            let is_held = is_due && turn > now && !dial.pressing;
             let is_free = last.is_none() || is_invited || dial.pressing;
             let chosen = overdue
                 || is_due && !is_held && (is_free || self.retries.take(now, self.rate, 1.0));
             self.is_held |= is_held;
             if chosen {
-                if !dial.knock {
-                    self.last_turn = Some(turn.min(now));
-                }
+                self.last_turn = Some(turn.min(now));
                 if shared.contains(&dial.address) {
                     self.turns.insert((dial.address, dial.peer), now);
                 }
@@ -189,6 +192,7 @@ impl Dialer {
                 (held.pressing || dial.pressing, held.pause.min(dial.pause));
             (held.in_doubt, held.knock) =
                 (held.in_doubt || dial.in_doubt, held.knock && dial.knock);
+            held.can_wait &= dial.can_wait;
         }
         (chosen.into_values().collect(), shared)
     }
@@ -208,6 +212,11 @@ impl Dialer {
         let lost = Attempt { at, ended: true, pressing: false, overdue: false, tries: 0, reply };
         let attempt = self.attempts.entry(address).or_insert(lost);
         (attempt.tries, attempt.reply) = (0, reply);
+    }
+
+    /// This node was cut off, so the tries that failed say nothing of their peers.
+    pub fn start_over(&mut self) {
+        self.attempts.values_mut().for_each(|it| it.tries = 0);
     }
 
     /// Whether the latest try at `address` follows one that brought nothing.

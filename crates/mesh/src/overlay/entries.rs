@@ -21,6 +21,11 @@ pub const PER_CELL: usize = 2;
 /// The wait before a store is asked again: with no entry, and with one. A second one often calls
 /// by itself, or comes back.
 const PAUSE: [Duration; PER_CELL] = [Duration::from_millis(300), Duration::from_secs(6)];
+/// How long a lost entry is awaited while its cell has another. A new one costs two handshakes, trials,
+/// a checkpoint and deposits, and the old one's return then leaves a link too many.
+const AWAITED: Duration = Duration::from_secs(30);
+/// After a cut of our own, no search goes on until no lost neighbour has returned for this long.
+const RETURNING: Duration = Duration::from_secs(4);
 /// After these visits the pause doubles, so many times.
 const QUICK_VISITS: u32 = 3;
 const DOUBLINGS: u32 = 6;
@@ -46,11 +51,30 @@ pub struct Entries {
     /// Counts introductions. A link notes the count when it is named.
     turn: u32,
     own_turn: u32,
+    /// When each cell last lost an entry.
+    lost: Map<Cell, Instant>,
+    /// No search goes on before this.
+    resumes: Instant,
 }
 
 impl Entries {
     pub fn new(member: bool) -> Self {
-        Self { member, searches: Map::default(), turn: 0, own_turn: 0 }
+        let (searches, lost, resumes) = Default::default();
+        Self { member, searches, turn: 0, own_turn: 0, lost, resumes }
+    }
+
+    pub fn on_lost(&mut self, now: Instant, cell: Cell) {
+        self.lost.insert(cell, now);
+    }
+
+    pub fn on_heal(&mut self, now: Instant) {
+        self.resumes = now + RETURNING;
+    }
+
+    pub fn on_return(&mut self, now: Instant) {
+        if now < self.resumes {
+            self.on_heal(now);
+        }
     }
 
     pub fn on_plan(&mut self, plan: &Plan, moved: bool) {
@@ -79,6 +103,8 @@ impl Entries {
         busy: impl Fn(&Contact) -> bool,
     ) -> (Vec<Dial>, Vec<LinkId>) {
         let (now, mut dials, mut asked) = (cx.now.instant, Vec::new(), Vec::new());
+        self.lost.retain(|_, at| now - *at < AWAITED);
+        let is_paused = cx.links.is_cut_off() || now < self.resumes;
         for cell in plan.far_cells() {
             let have = count(cx, cell);
             if have >= if self.member { PER_CELL } else { 1 } {
@@ -90,7 +116,8 @@ impl Entries {
             search
                 .calling
                 .take_if(|(to, _, made)| !busy(to) && (*made || cx.links.to(&to.id).is_some()));
-            if search.calling.is_none() {
+            let waits = is_paused || have > 0 && self.lost.contains_key(&cell);
+            if search.calling.is_none() && !waits {
                 let next = search.next(cx, plan, cell, have, self.member);
                 match next.and_then(|(to, _)| cx.links.to(&to.id)) {
                     Some((link, _)) => asked.push(link),
@@ -101,6 +128,7 @@ impl Entries {
         }
         if self.searches.is_empty() {
             self.searches.shrink_to_fit();
+            self.lost = Map::default();
         }
         (dials, asked)
     }

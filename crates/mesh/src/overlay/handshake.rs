@@ -141,6 +141,9 @@ impl Overlay {
             Some(it) => cx.ledger.identify(account, it.lineage().family, &hello.introduction),
             None => cx.ledger.locate(account, room::site(greeting.reached_at)),
         }
+        if self.absent.contains(&peer) {
+            self.on_partner_back(cx);
+        }
         if agreed {
             self.absent.on_met(&peer);
         }
@@ -273,9 +276,13 @@ impl Overlay {
         {
             self.absent.miss(cx.now.instant, contact, false);
         }
-        if let Some(address) = cx.links.get(id).filter(died).and_then(|it| it.address) {
+        if let Some(link) = cx.links.get(id).filter(died)
+            && let Some(address) = link.address
+        {
             self.dialer.on_lost(cx.now.instant, address);
+            self.entries.on_lost(cx.now.instant, link.seat);
         }
+        self.on_silent(cx, id);
         self.remove(cx, id);
         if was_ready {
             cx.links.count_loss();

@@ -16,6 +16,7 @@ mod handshake;
 mod hearsay;
 mod joining;
 mod plan;
+mod reach;
 mod roll_call;
 mod room;
 mod scope;
@@ -50,6 +51,7 @@ use self::greetings::Greetings;
 pub use self::hearsay::Hearsay;
 use self::joining::Joining;
 use self::plan::Plan;
+use self::reach::Reach;
 use self::roll_call::RollCalls;
 pub use self::scope::is_private;
 use self::setbacks::Setbacks;
@@ -143,6 +145,7 @@ pub struct Overlay {
     callers: Callers,
     further: Further,
     hearsay: Hearsay,
+    reach: Reach,
     roll_calls: RollCalls,
     tunnels: Tunnels,
     rng: fastrand::Rng,
@@ -201,6 +204,7 @@ impl Overlay {
             callers: Callers::default(),
             further: Further::default(),
             hearsay: Hearsay::default(),
+            reach: Reach::default(),
             roll_calls: RollCalls::default(),
             tunnels: Tunnels::default(),
             rng: fastrand::Rng::with_seed(config.seed),
@@ -302,7 +306,7 @@ impl Overlay {
         let near = member && cx.links[id].is_neighbour();
         match note {
             Note::Ping => self.send(id, Note::Pong),
-            Note::Pong => {}
+            Note::Pong => self.on_pong(cx, id),
             Note::Stranded if near => {
                 silence::quiet_stores(cx).into_iter().for_each(|id| self.send(id, Note::Ping))
             }
@@ -423,6 +427,7 @@ impl Overlay {
             self.further.forget_old(now);
             self.call_bootstrap(cx);
         }
+        self.reach_tick(cx);
         self.address_tick(cx);
         self.tunnels_tick(cx);
         self.custody_tick(cx);
@@ -439,7 +444,7 @@ impl Overlay {
     pub fn vet(&mut self, cx: &mut Context) {
         // One that has just failed must be replaced.
         self.complete &= !self.vetting.is_open();
-        if self.is_member(cx) {
+        if self.is_member(cx) && !cx.links.is_cut_off() {
             for id in self.vetting.choose(cx, &self.plan) {
                 cx.links.count_trial(cx.now.instant, id);
                 self.actions.push_back(Action::Probe(id));
@@ -531,7 +536,12 @@ impl Overlay {
             Dial { pressing: self.wanted.contains(&store.id), knock: true, ..dial }
         });
         let has_signed = |peer: &NodeId| cx.ledger.last_checkpoint(peer).is_some();
-        let mut dials: Vec<_> = stores.chain(self.absent.dials(now, has_signed)).collect();
+        let is_served = |peer: &NodeId| {
+            cx.links.seated_in(self.plan.seat_of(directory, peer)).any(|it| it.1.is_ready())
+        };
+        let partners = self.absent.dials(now, has_signed);
+        let partners = partners.map(|it| Dial { can_wait: it.peer.iter().any(is_served), ..it });
+        let mut dials: Vec<_> = stores.chain(partners).collect();
         let knock = |it: Contact| Output::Knock { address: it.address, peer: it.id };
         self.actions.extend(self.absent.knocks(now, has_signed).map(knock).map(Action::Output));
         let mut rng = self.rng.fork();

@@ -40,6 +40,7 @@ pub fn due(cx: &Context, remembered: bool, signers: &Signers) -> Vec<LinkId> {
 /// The links to ping after a neighbour was lost, to tell whether it is we who are cut off.
 pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
     let count = match cx.links.unanswered_losses() {
+        _ if cx.links.is_cut_off() => 0,
         // Only an answer ends the belief that we are, even if those that left said goodbye.
         Links::ISOLATING_LOSSES.. => 1,
         1 if cx.now.instant - cx.links.last_heard() >= DYING => Links::ISOLATING_LOSSES - 1,

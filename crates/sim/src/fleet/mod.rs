@@ -27,6 +27,8 @@ const PACKET_WORK: Duration = Duration::from_micros(45);
 /// The arithmetic of a handshake: a key for each dial, and the rest at each end of a new link.
 const DIAL: Duration = Duration::from_micros(300);
 const HANDSHAKE: Duration = Duration::from_millis(2);
+/// The part of that which checks the hello, and which a link's later generations take too.
+const GREETING: Duration = Duration::from_millis(1);
 /// A packet has its stated cost at so many a second, in and out together. It is cheaper at higher
 /// rates by this power, as was measured on small virtual machines down to half that rate.
 const USUAL_RATE: f64 = 2000.0;

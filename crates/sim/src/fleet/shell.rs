@@ -7,7 +7,7 @@ use mesh::{Call, Command, Input, Machine, Output, Reply, Setup};
 use transport::Clock;
 use transport::{Event, Options, Transport};
 
-use super::{DIAL, HANDSHAKE, PACKET_WORK, Seat};
+use super::{DIAL, GREETING, HANDSHAKE, PACKET_WORK, Seat};
 
 pub struct Shell {
     core: Box<dyn Machine>,
@@ -50,8 +50,8 @@ impl Shell {
             self.feed(now, Input::Lateness { delay }, out);
         }
         while let Some(event) = self.transport.poll(now.instant) {
-            if matches!(event, Event::Up { .. }) {
-                self.seat.work(now.instant, HANDSHAKE);
+            if let Event::Up { is_renewed, .. } = event {
+                self.seat.work(now.instant, if is_renewed { GREETING } else { HANDSHAKE });
             }
             let Event::Batch { link, bytes, since } = event else {
                 event.into_input().into_iter().for_each(|input| self.feed(now, input, out));

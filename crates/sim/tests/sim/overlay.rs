@@ -2,6 +2,7 @@
 
 mod addresses;
 mod callers;
+mod cuts;
 mod newcomers;
 mod old_disks;
 mod operators;

@@ -30,8 +30,8 @@ use mesh::frame::Purpose;
 
 use self::arrivals::Arrivals;
 use self::congestion::Congestion;
-use self::contents::{Ack, Delay, LONGEST_UNANSWERED, SEGMENT_OVERHEAD, Segment, Timing};
-pub use self::contents::{Contents, Flow};
+use self::contents::{Ack, LONGEST_UNANSWERED, SEGMENT_OVERHEAD, Segment, Timing};
+pub use self::contents::{Contents, Delay, Flow};
 use self::deference::Deference;
 use self::flight::Flight;
 use self::inbox::Inbox;
@@ -71,6 +71,8 @@ const SATURATED: Duration = Duration::from_millis(200);
 
 /// Why a link must end.
 pub type Broken = &'static str;
+/// The one cause that is no fault of the peer's.
+pub const SILENT: Broken = "the peer fell silent";
 
 pub struct Channel {
     /// Set if the peer is a member.
@@ -549,6 +551,20 @@ impl Channel {
     /// Whether the next frame to leave is hot.
     pub fn is_hot_next(&self) -> bool {
         self.outbox.is_hot_next()
+    }
+
+    /// The stamp of our newest packet that the peer has shown, or else the channel's start.
+    pub fn echoed(&self) -> Instant {
+        self.echoed
+    }
+
+    /// Takes the peer's word on its backlog, ahead of its first acknowledgement.
+    pub fn set_backlog(&mut self, now: Instant, backlog: Duration) {
+        self.trip.set_backlog(now, backlog);
+    }
+
+    pub fn shortest_trip(&self) -> Duration {
+        self.trip.shortest()
     }
 
     /// Whether the peer has acknowledged every frame.

@@ -1,11 +1,11 @@
-//! How long a link waits for one segment before it gives its peer up.
+//! How long a link waits for one segment before it ends its generation.
 
 use std::time::Duration;
 
 use base::Instant;
 
-use super::Broken;
 use super::trip::Timeouts;
+use super::{Broken, SILENT};
 
 /// Tries on a sound link back off to this pause.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -43,9 +43,9 @@ impl Patience {
             let pause = (now - self.last).min(longest);
             (self.waited, self.silent) = (self.waited + pause, self.silent + pause);
         }
-        // Dropping a link costs a handshake and all its streams, so the shorter limit grows faster.
+        // Ending a generation costs all its streams, so the shorter limit grows faster.
         if self.silent >= SILENCE + 4 * extra || self.waited >= LONGEST_SILENCE + extra {
-            return Err("the peer fell silent");
+            return Err(SILENT);
         }
         let pause = (timeouts.ack + delay / 2).mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
         (self.strikes, self.last) = (self.strikes.saturating_add(1), now);
