@@ -284,6 +284,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A node stamps after the latest message that it has shown](a-reply-before-its-question.md)
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
 - [The node stamps, clients number their publishes, and no try is called void](the-node-stamps.md)
+- [A client moves to the sibling that answers](a-client-moves-to-who-answers.md)
 - [A hold for a sender's predecessor was built, and taken back](the-reader-holds-a-sender.md)
 - [A cursor speaks for one try of a message](a-cursor-speaks-for-one-try.md)
 
@@ -683,6 +684,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 
 These describe the commit that they name. [Scale](../docs/scale.md) and [Performance](../docs/performance.md) have today's figures.
 
+- [Where the time goes, among 40,000 nodes](where-the-time-goes.md)
 - [Real machines against imitated ones](fifty-real-machines.md)
 - [What grows with the network](what-grows-with-the-network.md)
 - [What quiet subscriptions and full pages cost](what-quiet-topics-cost.md)

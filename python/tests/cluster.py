@@ -99,21 +99,30 @@ class Node:
             eventually(lambda: self.health() == 200)
 
     @contextmanager
-    def cut_off(self) -> Iterator[None]:
-        subprocess.check_output([PROGRAM, "cluster", "partition", "--dir", FOLDER, self.name])
+    def paused(self) -> Iterator[None]:
+        os.kill(self.pid, signal.SIGSTOP)
         try:
             yield
         finally:
-            subprocess.check_output([PROGRAM, "cluster", "heal", "--dir", FOLDER])
+            os.kill(self.pid, signal.SIGCONT)
+
+    @contextmanager
+    def cut_off(self) -> Iterator[None]:
+        folder = Path(self.config).parents[1]
+        subprocess.check_output([PROGRAM, "cluster", "partition", "--dir", folder, self.name])
+        try:
+            yield
+        finally:
+            subprocess.check_output([PROGRAM, "cluster", "heal", "--dir", folder])
             eventually(lambda: self.health() == 200)
 
 
-def start_cluster() -> list[Node]:
+def start_cluster(name: str, nodes: int) -> list[Node]:
     webhooks = 'api.notifications.allowed_networks=["127.0.0.1/32"]'
-    start("cluster", "up", "--dir", str(FOLDER), "--nodes=4", "--stores=3", "--set", webhooks)
-    manifest = FOLDER / "cluster.json"
+    start("cluster", "up", "--dir", str(FOLDER / name), f"--nodes={nodes}", "--stores=3", "--set", webhooks)
+    manifest = FOLDER / name / "cluster.json"
     eventually(manifest.exists)
     return [Node(*(it[field] for field in Node.__match_args__)) for it in json.loads(manifest.read_text())["nodes"]]
 
 
-store, _, _, relay = start_cluster()
+store, _, _, relay = start_cluster("shared", nodes=4)

@@ -158,7 +158,7 @@ for (const [name, isOpen] of [
       await eventually(async () => assert.doesNotMatch(await storage(page), traces));
     }
     await page.goto(relay.url);
-    assert.equal(await page.getByLabel("Remember").isChecked(), false);
+    await page.getByLabel("Token").waitFor();
     assert.doesNotMatch(await storage(page), traces);
   });
 }

@@ -13,7 +13,12 @@ after(() => browser.close());
 
 export const PHONE = { viewport: { width: 320, height: 700 }, isMobile: true, hasTouch: true };
 
-export async function visit(t: TestContext, url: string, options: BrowserContextOptions = {}) {
+export async function visit(
+  t: TestContext,
+  url: string,
+  options: BrowserContextOptions = {},
+  siblings: string[] = [],
+) {
   const context = await browser.newContext({ locale: "en-US", ...options });
   const page = await context.newPage();
   context.setDefaultTimeout(PATIENCE_MS);
@@ -24,7 +29,8 @@ export async function visit(t: TestContext, url: string, options: BrowserContext
   });
   page.on("request", (request) => {
     const { origin, search } = new URL(request.url());
-    if (origin !== new URL(url).origin || search) faults.push(`requested ${request.url()}`);
+    if (![new URL(url).origin, ...siblings].includes(origin) || search)
+      faults.push(`requested ${request.url()}`);
   });
   t.after(async () => {
     await context.close();

@@ -55,13 +55,14 @@ export async function startCluster(...options: string[]) {
     await rm(dir, { recursive: true });
   });
 
-  const up = run("cluster", "up", "--dir", dir, "--nodes=4", "--stores=3", ...options);
+  const size = options.some((it) => it.startsWith("--nodes")) ? [] : ["--nodes=4"];
+  const up = run("cluster", "up", "--dir", dir, ...size, "--stores=3", ...options);
   await Promise.race([once(up.stdout, "data"), once(up, "exit")]);
   const manifest = JSON.parse(await readFile(join(dir, "cluster.json"), "utf8")) as {
     nodes: (Node & { api: string })[];
   };
   const nodes = manifest.nodes.map((node): Node => ({ ...node, url: node.api }));
-  const [store, , , relay, freeloader] = nodes;
+  const [store, , , relay, fifth] = nodes;
   assert(store && relay);
 
   const call = async (node: Node, method: string, path: string, body?: object) => {
@@ -79,7 +80,7 @@ export async function startCluster(...options: string[]) {
     dir,
     store,
     relay,
-    freeloader,
+    fifth,
     async connect(endpoint: Endpoint, options?: ClientOptions) {
       const client = await Client.connect(endpoint, { patienceMs: PATIENCE_MS, ...options });
       clients.push(client);
@@ -117,6 +118,10 @@ export async function startCluster(...options: string[]) {
         await writeFile(node.config, usual);
         process.kill(node.pid, "SIGHUP");
       }
+    },
+    async pause(node: Node, meanwhile: () => Promise<unknown>) {
+      process.kill(node.pid, "SIGSTOP");
+      await meanwhile().finally(() => process.kill(node.pid, "SIGCONT"));
     },
     /** Kills `node`, runs `meanwhile`, and starts it again. */
     async crash(node: Node, meanwhile: () => Promise<unknown>) {

@@ -8,7 +8,7 @@ import { BINARY, eventually, numbered, startCluster } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 
 const cluster = await startCluster("--freeloaders=1", "--set=ledger.checkpoint_interval=1s");
-const { store, relay, freeloader } = cluster;
+const { store, relay, fifth: freeloader } = cluster;
 const link = `${store.url}/console#token=${store.token}`;
 const writer = await cluster.connect(relay);
 await Promise.all(numbered(50).map((text) => writer.publish("work", text)));

@@ -32,11 +32,12 @@ function scripted(pass: (make: () => Try, take: (it: Try) => void) => Promise<vo
   };
   const link = {
     run: 7,
+    identity: { node: "one" },
     rest: () => setImmediate(),
     async attempt(make: () => Try) {
       let now;
       await pass(make, (request) => (take(request), (now = node.now)));
-      return { now };
+      return { now, node: "one" };
     },
   };
   const outbox = new Outbox(link as unknown as Link, new Producer(), "topic", () => undefined);

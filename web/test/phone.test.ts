@@ -71,7 +71,6 @@ test("a sign-up link is made, used and closed on phones", async (t) => {
   await page.getByRole("alert").getByText("64").waitFor();
   await page.getByLabel("Your name").fill(LONG_NAME);
   await tap(page, "Sign up");
-  await page.getByText("Remember on this device").tap();
   await tap(page, "Continue");
   await reaches(page, "Live");
   const nextTab = await page.context().newPage();

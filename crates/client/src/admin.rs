@@ -2,18 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use futures_util::{FutureExt, TryFutureExt};
-use http_body_util::{BodyExt, Full};
-use hyper::header::{CONTENT_TYPE, HOST};
-use hyper::{Method, Request};
-use hyper_util::rt::TokioIo;
+use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::endpoint::in_time;
 use crate::{Endpoint, Error, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -255,57 +249,6 @@ impl Endpoint {
     pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         let body = self.call(Method::GET, path, Vec::new()).await?;
         serde_json::from_slice(&body).map_err(Error::protocol)
-    }
-
-    pub(crate) async fn call(
-        &self,
-        method: Method,
-        path: &str,
-        body: Vec<u8>,
-    ) -> Result<Bytes, Error> {
-        self.call_or(Request::builder().method(method), path, body, |lost| lost).await
-    }
-
-    /// `lost` rewords a failure that came after the request may have left, and is not the node's answer.
-    pub(crate) async fn call_or(
-        &self,
-        request: hyper::http::request::Builder,
-        path: &str,
-        body: Vec<u8>,
-        lost: impl FnOnce(Error) -> Error,
-    ) -> Result<Bytes, Error> {
-        let mut request = request
-            .uri([&self.prefix, path].concat())
-            .header(HOST, &self.authority)
-            .body(Full::new(Bytes::from(body)))
-            .map_err(|error| Error::Endpoint(error.to_string()))?;
-        request.headers_mut().extend(self.credentials.clone());
-        let stream = TokioIo::new(in_time(self.dial()).await?);
-        let exchange = async {
-            let (mut sender, connection) =
-                hyper::client::conn::http1::handshake(stream).await.map_err(Error::connection)?;
-            tokio::spawn(connection);
-            let mut response =
-                in_time(sender.send_request(request).map_err(Error::connection)).await?;
-            // On a slow line an answer takes as long as it must, while its bytes keep coming.
-            let mut body = Vec::new();
-            while let Some(frame) = in_time(response.frame().map(Ok)).await? {
-                body.extend_from_slice(
-                    &frame.map_err(Error::connection)?.into_data().unwrap_or_default(),
-                );
-            }
-            let is_json = response
-                .headers()
-                .get(CONTENT_TYPE)
-                .is_some_and(|it| it.as_bytes().starts_with(b"application/json"));
-            match response.status() {
-                status if status.is_success() && is_json || status == 204 => Ok(body.into()),
-                status => Err(Error::from_response(status, response.headers(), &body)),
-            }
-        };
-        exchange
-            .await
-            .map_err(|error| if let Error::Refused(_) = error { error } else { lost(error) })
     }
 }
 

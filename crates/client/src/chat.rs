@@ -1,6 +1,8 @@
 //! Accounts and rooms.
 
+use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::backoff::Backoff;
+use crate::failover::name;
+use crate::place::{self, Place};
 use crate::{Code, Endpoint, Error};
 
 const PIECE: usize = 64_000;
@@ -42,10 +46,33 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Endpoint {
     /// Makes one of the calls in `docs/rooms.md`: an object with its fields, and its name as `type`.
+    /// It is repeated only through a sibling that takes over, and only if that is safe.
     /// After an error a write has had no effect, unless [`Error::may_have_stored`].
     pub async fn chat<T: DeserializeOwned>(&self, call: &impl Serialize) -> Result<T, Error> {
-        let call = serde_json::to_value(call).map_err(Error::protocol)?;
-        self.try_chat(Request::builder(), &call).await
+        let mut call = serde_json::to_value(call).map_err(Error::protocol)?;
+        if name(&call) == "send" && call["key"].is_null() {
+            call["key"] = fastrand::u128(..).to_string().into();
+        }
+        let is_harmless = HARMLESS.contains(&name(&call));
+        let is_portable = is_harmless || call["key"].is_string() || name(&call) == "mark_read";
+        let (first, began) = (self.route.current(), Instant::now());
+        let (mut backoff, mut is_in_doubt) = (Backoff::default(), false);
+        let answer = loop {
+            let error = match self.try_chat(&self.route.current(), Request::builder(), &call).await
+            {
+                Ok(answer) => break answer,
+                Err(error) => error,
+            };
+            is_in_doubt |= error.may_have_stored() && !is_harmless;
+            let may_repeat = may_pass_soon(&error) && (is_portable || !is_in_doubt);
+            if !may_repeat || !self.route.has_left(&first) || began.elapsed() >= place::PATIENCE {
+                let is_told = !is_in_doubt || error.may_have_stored();
+                return Err(if is_told { error } else { error.unconfirmed() });
+            }
+            backoff.pause().await;
+        };
+        let strange = |error| if is_harmless { error } else { Error::unconfirmed(error) };
+        serde_json::from_value(answer).map_err(Error::not_a_node).map_err(strange)
     }
 
     /// Returns the new `user` and their `token`. A try that may have spent the link is retried.
@@ -57,7 +84,7 @@ impl Endpoint {
         loop {
             number += 1;
             let head = Request::builder().header("ledgerpost-try", format!("{id:016x}/{number}"));
-            match self.try_chat(head, call).await {
+            match self.try_chat(&self.route.first, head, call).await {
                 Err(error) if error.may_have_stored() || (number > 1 && error.is_temporary()) => {
                     if start.elapsed() >= PATIENCE {
                         return Err(if error.may_have_stored() {
@@ -73,14 +100,24 @@ impl Endpoint {
         }
     }
 
-    async fn try_chat<T: DeserializeOwned>(&self, head: Builder, call: &Value) -> Result<T, Error> {
-        let name = call["type"].as_str().unwrap_or_default();
+    async fn try_chat(
+        &self,
+        place: &Arc<Place>,
+        head: Builder,
+        call: &Value,
+    ) -> Result<Value, Error> {
+        let changes = self.route.state().failover.adapt(call, &place.url)?;
+        let mut adapted = Cow::Borrowed(call);
+        for (field, value) in changes {
+            adapted.to_mut()[field] = value;
+        }
         let lost =
-            |error: Error| if HARMLESS.contains(&name) { error } else { error.unconfirmed() };
-        let path = format!("/v1/chat/{name}");
-        let body =
-            self.call_or(head.method(Method::POST), &path, call.to_string().into(), lost).await?;
-        serde_json::from_slice(&body).map_err(Error::not_a_node).map_err(lost)
+            |error: Error| if HARMLESS.contains(&name(call)) { error } else { error.unconfirmed() };
+        let (head, path) = (head.method(Method::POST), format!("/v1/chat/{}", name(call)));
+        let body = self.call_at(place, head, &path, adapted.to_string().into(), lost).await?;
+        let answer = serde_json::from_slice(&body).map_err(Error::not_a_node).map_err(lost)?;
+        self.route.state().failover.note(call, &place.url, &answer);
+        Ok(answer)
     }
 
     /// Sends a file with a `text`, and returns its message. `progress` hears how many bytes are stored.
@@ -142,7 +179,7 @@ impl Endpoint {
         Ok(data)
     }
 
-    /// Retries what is refused for now. A quota does not pass so soon. A file's calls share `answered`.
+    /// Retries what is refused for now. A file's calls share `answered`.
     async fn insist(&self, call: Value, answered: &AtomicUsize) -> Result<Value, Error> {
         let (mut start, mut seen, mut backoff) = (Instant::now(), 0, Backoff::default());
         let mut is_in_doubt = false;
@@ -154,8 +191,7 @@ impl Endpoint {
                 Err(error) => error,
                 answer => return answer.inspect(|_| _ = answered.fetch_add(1, Relaxed)),
             };
-            let is_over_quota = matches!(&error, Error::Refused(it) if it.code == Code::OverQuota);
-            if is_over_quota || !error.is_temporary() || start.elapsed() >= PATIENCE {
+            if !may_pass_soon(&error) || start.elapsed() >= PATIENCE {
                 return Err(if is_in_doubt && !error.may_have_stored() {
                     error.unconfirmed()
                 } else {
@@ -166,6 +202,11 @@ impl Endpoint {
             backoff.pause().await;
         }
     }
+}
+
+/// A quota does not.
+fn may_pass_soon(error: &Error) -> bool {
+    error.is_temporary() && !matches!(error, Error::Refused(it) if it.code == Code::OverQuota)
 }
 
 /// Makes the `calls` for a file's pieces, as many at once as the line carries quickly.

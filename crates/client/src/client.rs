@@ -9,7 +9,7 @@ use crate::backoff::{Backoff, FIRST_PAUSE};
 use crate::link::{Exchange, Link, Reply};
 use crate::outbox::Outbox;
 use crate::wire::{MAX_PAYLOAD, MAX_TOPIC, Notice, Receipt, Request, Start};
-use crate::{Code, Endpoint, Error, Page, Refusal, Subscription, updates};
+use crate::{Code, Endpoint, Error, NodeId, Page, Refusal, Subscription, updates};
 
 const USUAL_RETRY: Duration = Duration::from_secs(30);
 /// A node knows a publish for ten minutes, and this leaves one for the way there.
@@ -32,6 +32,7 @@ struct Shared {
 /// The first try that may have stored a message.
 #[derive(Clone, Copy)]
 struct Try {
+    node: NodeId,
     run: u64,
     steady: Instant,
     wall: SystemTime,
@@ -87,9 +88,14 @@ impl Client {
                 if doubt.is_some_and(|it| it.age() > LONGEST_RETRY) {
                     return Err(crate::invalid("it is too late to retry").into());
                 }
+                if doubt.is_some_and(|it| it.node != link.node) {
+                    let why = "a sibling has taken over from the node that may have it";
+                    return Err(crate::invalid(why).into());
+                }
+                let node = link.node;
                 let sequence = place.sequence(doubt.map(|it| it.run));
                 let answer = link.call(&Request::Numbered { topic, sequence, payload })?;
-                sent = Some(Try { run, steady: Instant::now(), wall: SystemTime::now() });
+                sent = Some(Try { node, run, steady: Instant::now(), wall: SystemTime::now() });
                 drop(turn);
                 answer.await
             };

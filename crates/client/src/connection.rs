@@ -35,7 +35,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_util::io::InspectReader;
 
-use crate::endpoint::{Stream, in_time};
+use crate::place::{Place, Stream, in_time};
 use crate::wire::{self, Answer, Hello, Request, Tag};
 use crate::{Endpoint, Error};
 
@@ -62,19 +62,36 @@ pub(crate) async fn open_with_cursors(
 }
 
 async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, Hello), Error> {
-    let url = format!("ws://{}{}{path}", endpoint.authority, endpoint.prefix);
+    let mut has_moved = false;
+    loop {
+        let place = endpoint.route.current();
+        match endpoint.route.watch(&place, open_on(endpoint, &place, path)).await {
+            Err(_)
+                if endpoint.route.has_left(&place) && !std::mem::replace(&mut has_moved, true) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn open_on(
+    endpoint: &Endpoint,
+    place: &Arc<Place>,
+    path: &str,
+) -> Result<(Sender, Receiver, Hello), Error> {
+    let url = format!("ws://{}{}{path}", place.authority, place.prefix);
     let mut request = url.into_client_request().map_err(failure)?;
     let headers = request.headers_mut();
-    headers.extend(endpoint.credentials.clone());
+    headers.extend(place.credentials.clone());
     headers.insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(wire::PROTOCOL));
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER).max_frame_size(None);
     in_time(async {
         let bytes = Arc::<AtomicUsize>::default();
         let counted = bytes.clone();
         let count = move |read: &[u8]| _ = counted.fetch_add(read.len(), Relaxed);
-        let stream = InspectReader::new(endpoint.dial().await?, Box::new(count) as _);
+        let stream = InspectReader::new(place.dial().await?, Box::new(count) as _);
         let handshake = tokio_tungstenite::client_async_with_config(request, stream, Some(config));
         let (socket, response) = handshake.await.map_err(failure)?;
+        endpoint.route.learn(place, response.headers());
         let run = response.headers().get(wire::RUN).and_then(|it| it.to_str().ok()?.parse().ok());
         let (sink, stream) = socket.split();
         let mut receiver = Receiver { stream, bytes };
@@ -82,12 +99,17 @@ async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, H
             Some((_, Answer::Hello(hello))) => hello,
             _ => return Err(Error::protocol("no greeting")),
         };
-        Ok((Sender { sink, run, full: VecDeque::new(), frame: Vec::new() }, receiver, hello))
+        Ok((
+            Sender { sink, run, place: place.clone(), full: VecDeque::new(), frame: Vec::new() },
+            receiver,
+            hello,
+        ))
     })
     .await
 }
 
 pub struct Sender {
+    pub(crate) place: Arc<Place>,
     sink: SplitSink<Socket, Message>,
     run: Option<u64>,
     full: VecDeque<Vec<u8>>,

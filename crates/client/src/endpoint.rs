@@ -1,133 +1,84 @@
-//! Where a node is, and how to reach it.
+//! A node with its siblings, and a token for them.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::sync::Arc;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
-use hyper::{HeaderMap, Uri};
-use percent_encoding::percent_decode_str;
-use tokio::net::TcpStream;
-use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
-use tokio_rustls::{TlsConnector, client::TlsStream};
-use tokio_util::either::Either;
+use bytes::Bytes;
+use hyper::http::request::Builder;
+use hyper::{Method, Request};
+use tokio_rustls::rustls::RootCertStore;
 
 use crate::Error;
-
-/// A node answers every request within 10 s.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(12);
-
-/// Carries the token when a proxy's password takes `Authorization`.
-pub const TOKEN_HEADER: HeaderName = HeaderName::from_static("ledgerpost-token");
-
-static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    trusting(roots)
-});
-
-/// Trusts the system's authorities, or those in the file that `SSL_CERT_FILE` names.
-pub fn system_trust() -> Arc<ClientConfig> {
-    SYSTEM_TRUST.clone()
-}
-
-pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+use crate::place::{Place, in_time};
+use crate::route::Route;
 
 /// A node's API address with a token for it.
+///
+/// It learns the node's siblings, and turns to one while the node fails. Its clones move with it.
 #[derive(Clone, Debug)]
 pub struct Endpoint {
-    host: String,
-    port: u16,
-    address: Option<SocketAddr>,
-    tls: Option<Arc<ClientConfig>>,
-    pub(crate) authority: String,
-    /// The path that a proxy serves the node under, with no slash at its end.
-    pub(crate) prefix: String,
-    pub(crate) credentials: HeaderMap,
+    pub(crate) route: Arc<Route>,
 }
 
 impl Endpoint {
     /// `url` is like `http://127.0.0.1:7700`, or behind a proxy `https://example.org/chat`.
-    /// A `USER:PASSWORD@` before the host is for that proxy. For `https`, [`system_trust`] applies.
+    /// A `USER:PASSWORD@` before the host is for that proxy. For `https`, [`system_trust`](crate::system_trust) applies.
     pub fn new(url: &str, token: &str) -> Result<Self, Error> {
-        let shown = url.rsplit_once('@').map_or(url.into(), |(_, rest)| format!("...@{rest}"));
-        let bad = || Error::Endpoint(format!("{shown:?} is not like http://HOST:PORT"));
-        let uri: Uri = url.parse().map_err(|_| bad())?;
-        let authority = uri.authority().filter(|_| uri.query().is_none()).ok_or_else(bad)?;
-        let (tls, usual_port) = match uri.scheme_str() {
-            Some("http") => (None, 80),
-            Some("https") => (Some(system_trust()), 443),
-            _ => return Err(bad()),
-        };
-        let (login, place) =
-            authority.as_str().rsplit_once('@').unwrap_or(("", authority.as_str()));
-        // A bad port is refused, or the token could go to another service.
-        let port = match place.strip_prefix(authority.host()).ok_or_else(bad)? {
-            "" => usual_port,
-            rest => rest.strip_prefix(':').and_then(|port| port.parse().ok()).ok_or_else(bad)?,
-        };
-        let basic = || BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(login)));
-        let fields = match login {
-            "" => vec![(AUTHORIZATION, format!("Bearer {token}"))],
-            _ if !login.contains(':') => return Err(bad()),
-            _ => vec![(AUTHORIZATION, format!("Basic {}", basic())), (TOKEN_HEADER, token.into())],
-        };
-        let mut credentials = HeaderMap::new();
-        for (name, value) in fields {
-            let mut value = HeaderValue::try_from(value)
-                .map_err(|_| Error::Endpoint("the token holds a control character".into()))?;
-            value.set_sensitive(true);
-            credentials.insert(name, value);
-        }
-        Ok(Self {
-            host: authority.host().trim_matches(['[', ']']).to_owned(),
-            port,
-            address: None,
-            tls,
-            authority: place.into(),
-            prefix: uri.path().trim_end_matches('/').to_owned(),
-            credentials,
-        })
+        Place::new(url, token).map(Self::at)
     }
 
     /// Uses TLS, and trusts only `roots`.
     pub fn with_roots(self, roots: RootCertStore) -> Self {
-        Self { tls: Some(trusting(roots)), ..self }
+        Self::at(self.first().with_roots(roots))
     }
 
     /// Connects to `address` without looking the host up. The certificate must still be the host's.
     pub fn with_address(self, address: SocketAddr) -> Self {
-        Self { address: Some(address), ..self }
+        Self::at(self.first().with_address(address))
     }
 
-    pub(crate) async fn dial(&self) -> Result<Stream, Error> {
-        let failed = |error| Error::Connection(format!("{}: {error}", self.authority));
-        let tcp = match self.address {
-            Some(address) => TcpStream::connect(address).await,
-            None => TcpStream::connect((&*self.host, self.port)).await,
-        };
-        let tcp = tcp.map_err(failed)?;
-        tcp.set_nodelay(true).map_err(failed)?;
-        let Some(tls) = &self.tls else { return Ok(Either::Left(tcp)) };
-        let name = ServerName::try_from(self.host.clone())
-            .map_err(|error| Error::Endpoint(error.to_string()))?;
-        let stream = TlsConnector::from(tls.clone()).connect(name, tcp).await.map_err(failed)?;
-        Ok(Either::Right(Box::new(stream)))
+    /// `on_change` hears the siblings' addresses. Give them as `known` later, to start while the node is down.
+    /// This comes after any other `with_`.
+    pub fn with_siblings(
+        self,
+        known: &[String],
+        on_change: impl Fn(&[String]) + Send + Sync + 'static,
+    ) -> Self {
+        Self { route: Route::new(self.first(), known, Some(Box::new(on_change))).into() }
     }
-}
 
-/// Fails `work` if it takes longer than a node may.
-pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    tokio::time::timeout(PATIENCE, work)
-        .await
-        .map_err(|_| Error::connection("no answer in time"))?
-}
+    fn at(first: Place) -> Self {
+        Self { route: Route::new(first, &[], None).into() }
+    }
 
-fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .expect("the default provider supports the default versions");
-    Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
+    fn first(&self) -> Place {
+        Place::clone(&self.route.first)
+    }
+
+    pub(crate) async fn call(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Bytes, Error> {
+        let head = Request::builder().method(method);
+        self.call_at(&self.route.current(), head, path, body, |lost| lost).await
+    }
+
+    /// `lost` rewords a failure that came after the request may have left, and is not the node's answer.
+    pub(crate) async fn call_at(
+        &self,
+        place: &Arc<Place>,
+        head: Builder,
+        path: &str,
+        body: Vec<u8>,
+        lost: impl FnOnce(Error) -> Error,
+    ) -> Result<Bytes, Error> {
+        let request = place.request(head, path, body)?;
+        let stream = self.route.watch(place, in_time(place.dial())).await?;
+        let (headers, body) = (self.route.watch(place, Place::exchange(stream, request)).await)
+            .map_err(|error| if let Error::Refused(_) = error { error } else { lost(error) })?;
+        self.route.learn(place, &headers);
+        Ok(body)
+    }
 }

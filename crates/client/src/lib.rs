@@ -15,11 +15,14 @@ mod client;
 pub mod connection;
 mod endpoint;
 mod error;
+mod failover;
 mod id;
 mod link;
 mod message;
 pub mod notifications;
 mod outbox;
+mod place;
+mod route;
 mod seen;
 mod siblings;
 mod subscription;
@@ -31,10 +34,12 @@ pub use admin::{
     USERS_RESTORED, User,
 };
 pub use client::Client;
-pub use endpoint::{Endpoint, TOKEN_HEADER, system_trust};
+pub use endpoint::Endpoint;
 pub use error::{Code, Error, Refusal, invalid};
 pub use id::{Id, MessageId, NodeId};
 pub use message::{Message, Page};
+pub use place::{TOKEN_HEADER, system_trust};
+pub use route::SIBLINGS_HEADER;
 pub use siblings::{Sibling, Siblings};
 pub use subscription::{Event, Subscription};
 pub use wire::{Notice, Receipt, Start};

@@ -12,9 +12,9 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use crate::connection::{self, Batch, Receiver, Sender};
-use crate::endpoint::PATIENCE;
+use crate::place::PATIENCE;
 use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Notice, Receipt, Request, Tag};
-use crate::{Endpoint, Error, Message, Page, Refusal};
+use crate::{Endpoint, Error, Message, NodeId, Page, Refusal};
 
 /// A subscription with more unread messages is ended, so that it holds up nothing else.
 const MAX_UNREAD: usize = 1024;
@@ -38,6 +38,7 @@ pub struct Link {
     task: AbortHandle,
     /// See [`Sender::run`].
     pub run: Option<u64>,
+    pub node: NodeId,
 }
 
 struct Shared {
@@ -57,15 +58,19 @@ struct State {
 
 impl Link {
     pub async fn open(endpoint: &Endpoint) -> Result<Self, Error> {
-        let (sender, receiver, _) = connection::open_with_cursors(endpoint).await?;
+        let (sender, receiver, hello) = connection::open_with_cursors(endpoint).await?;
         let (outbox, requests) = mpsc::unbounded_channel();
         let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };
         let (ping, is_silent) = Default::default();
         let (state, received) = (Mutex::new(state), receiver.bytes.clone());
         let shared = Arc::new(Shared { outbox, state, received, ping, is_silent });
         let run = sender.run();
-        let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
-        Ok(Self { shared, task, run })
+        let (route, place, inner) = (endpoint.route.clone(), sender.place.clone(), shared.clone());
+        let task = tokio::spawn(async move {
+            let Err(error) = route.watch(&place, inner.run(sender, receiver, requests)).await;
+            inner.fail(error);
+        });
+        Ok(Self { shared, task: task.abort_handle(), run, node: hello.node })
     }
 
     pub fn is_broken(&self) -> bool {
@@ -177,11 +182,11 @@ impl Shared {
     }
 
     async fn run(
-        self: Arc<Self>,
+        &self,
         mut sender: Sender,
         mut receiver: Receiver,
         mut requests: mpsc::UnboundedReceiver<Vec<u8>>,
-    ) {
+    ) -> Result<Infallible, Error> {
         let write = async {
             let mut items = Vec::new();
             loop {
@@ -194,11 +199,10 @@ impl Shared {
                 }
             }
         };
-        let Err(error) = tokio::select! {
+        tokio::select! {
             end = write => end,
             end = self.read(&mut receiver) => end,
-        };
-        self.fail(error);
+        }
     }
 
     async fn read(&self, receiver: &mut Receiver) -> Result<Infallible, Error> {

@@ -1,5 +1,8 @@
-self.addEventListener("install",()=>{self.skipWaiting()});self.addEventListener("push",o=>{o.data&&o.waitUntil(r(o.data.json()))});self.addEventListener("notificationclick",o=>{o.notification.close(),
-o.waitUntil(l(String(o.notification.data)))});function r({type:o,data:i}){let[e,t]=[i.kind==="direct",o==="message"],s=e?"Would like to write to you":`Invites you to ${i.room_name}`,n=t&&!e?`${i.from_name}\
- in ${i.room_name}`:i.from_name,c={body:t?i.text||i.file||"A new message":s,data:t?`#message=${i.room}.${i.id}`:"",icon:"assets/icon.png",tag:i.room,renotify:!0};return self.registration.showNotification(
-n,c)}async function l(o){let{scope:i}=self.registration,t=(await self.clients.matchAll({type:"window",includeUncontrolled:!0})).find(({url:s})=>s.split(/[?#]/)[0]===i);return o&&t?.postMessage(o),t?.focus()??
-self.clients.openWindow(i+o)}
+var l=["","assets/chat.js","assets/style.css","assets/icon.svg"].map(e=>self.registration.scope+e),w=1e3,g=5e3,a=-1/0,f=()=>caches.open(`ledgerpost ${self.registration.scope}`),p=e=>e.replace(/#.*/s,""),
+m=({url:e,method:t})=>t==="GET"&&l.includes(p(e)),u=async()=>(await f()).addAll(l);async function d(e){let[t,i]=[await f(),p(e.request.url)],s=fetch(e.request).then(async r=>(r.ok&&await t.put(i,r.clone()),
+r));e.waitUntil(s.catch(()=>{}));let o=await t.match(i);if(!o)return s;if(performance.now()-a<g)return o;let c=new Promise(r=>setTimeout(r,w)),n=await Promise.race([s,c]).catch(()=>{});return n&&n.status<
+500?n:(a=performance.now(),o)}self.addEventListener("install",()=>{self.skipWaiting()});self.addEventListener("message",e=>e.waitUntil(u()));self.addEventListener("fetch",e=>{m(e.request)&&e.respondWith(d(e))});self.addEventListener(
+"push",e=>{e.data&&e.waitUntil(h(e.data.json()))});self.addEventListener("notificationclick",e=>{e.notification.close(),e.waitUntil(y(String(e.notification.data)))});function h({type:e,data:t}){let[i,
+s]=[t.kind==="direct",e==="message"],o=i?"Would like to write to you":`Invites you to ${t.room_name}`,c=s&&!i?`${t.from_name} in ${t.room_name}`:t.from_name,n={body:s?t.text||t.file||"A new message":o,
+data:s?`#message=${t.room}.${t.id}`:"",icon:"assets/icon.png",tag:t.room,renotify:!0};return self.registration.showNotification(c,n)}async function y(e){let{scope:t}=self.registration,s=(await self.clients.
+matchAll({type:"window",includeUncontrolled:!0})).find(({url:o})=>o.split(/[?#]/)[0]===t);return e&&s?.postMessage(e),s?.focus()??self.clients.openWindow(t+e)}

@@ -8,30 +8,40 @@ import msgspec
 
 from ._http import Http, decode
 from ._retries import Effect, retry
-from .errors import Disconnected, TooLarge
+from ._route import Route
+from .errors import Disconnected, Invalid, TooLarge
 
 T = TypeVar("T")
 
 MAX_BODY = 1 << 20
+PAGED = ("messages", "search")
 
 
 class Calls:
     """A field that is `None` is left out."""
 
-    def __init__(self, http: Http, patience: float) -> None:
-        self.http, self.patience = http, patience
+    def __init__(self, route: Route, patience: float) -> None:
+        self.route, self.patience = route, patience
+        # The node that gave the last page. Positions are that node's own.
+        self._pager = route.http
 
     def ask(self, answer: type[T], call: str, effect: Effect, /, **fields: object) -> T:
-        body = msgspec.json.encode({name: it for name, it in fields.items() if it is not None})
-        if len(body) > MAX_BODY:
+        fields = {name: it for name, it in fields.items() if it is not None}
+        if len(msgspec.json.encode(fields)) > MAX_BODY:
             raise TooLarge("a call holds at most 1 MiB")
-        key = None if fields.get("key") is None else str(fields["key"])
+        key = str(fields["key"]) if "key" in fields else None
         call_id, numbers = secrets.token_hex(8), itertools.count(1)
 
-        def attempt() -> T:
-            return self.http.request(answer, f"chat/{call}", body, {"Ledgerpost-Try": f"{call_id}/{next(numbers)}"})
+        def attempt(http: Http, failovers: int) -> T:
+            if call in PAGED and fields.keys() & {"before", "after"} and http is not self._pager:
+                raise Invalid("a sibling has taken over, and has other positions; start again, or use `around`")
+            body = msgspec.json.encode({**fields, "failovers": failovers} if failovers and key else fields)
+            found = http.request(answer, f"chat/{call}", body, {"Ledgerpost-Try": f"{call_id}/{next(numbers)}"})
+            if call in PAGED:
+                self._pager = http
+            return found
 
-        return retry(self.http, attempt, self.patience, effect, key)
+        return retry(self.route, attempt, self.patience, effect, key, fields.get("room"))
 
     def pick(self, field: str, answer: type[T], call: str, effect: Effect, /, **fields: object) -> T:
         """Returns one field of the answer."""

@@ -4,7 +4,7 @@ import base64
 import os
 import re
 import ssl
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
 from http.client import BadStatusLine
@@ -32,7 +32,11 @@ class Refusal(msgspec.Struct):
 
 
 class Http:
-    def __init__(self, url: str, token: str | None, timeout: float) -> None:
+    """`on_siblings` hears the addresses of the node's siblings, with each success."""
+
+    def __init__(
+        self, url: str, token: str | None, timeout: float, on_siblings: Callable[["Http", list[str]], None]
+    ) -> None:
         try:
             address = urllib3.util.parse_url(url)
         except LocationValueError:
@@ -49,7 +53,7 @@ class Http:
             # A proxy's password takes the token's usual place.
             self._headers = {"Ledgerpost-Token": token} if token else {}
             self._headers["Authorization"] = f"Basic {base64.b64encode(unquote_to_bytes(address.auth)).decode()}"
-        self._timeout = timeout
+        self.url, self._timeout, self._on_siblings = url, timeout, on_siblings
         self.has_connected = False
         self.is_closed = False
 
@@ -92,7 +96,16 @@ class Http:
             self.has_connected = True
             if response.status >= 300:
                 raise _failure(response)
+            self._on_siblings(self, response.headers.get("Ledgerpost-Siblings", "").split())
             return response
+
+    def probe(self) -> bool:
+        """Whether the node is fit to serve this token."""
+        try:
+            self.request(object, "siblings")
+        except LedgerpostError:
+            return False
+        return True
 
     def close(self) -> None:
         self.is_closed = True

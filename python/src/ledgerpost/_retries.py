@@ -4,16 +4,19 @@ import random
 import time
 from collections.abc import Callable, Iterator
 from enum import Enum, auto
+from functools import partial
 from typing import TypeVar
 
 from ._http import Http
-from .errors import LedgerpostError, OverQuota, TemporaryError, Unconfirmed, Unreachable
+from ._route import Route, Try
+from .errors import Disconnected, LedgerpostError, OverQuota, TemporaryError, Unconfirmed, Unreachable
 
 T = TypeVar("T")
 
 PATIENCE = 30.0
 # A node remembers a key for 10 minutes, and a later try would make a second message.
-KEY_PATIENCE = 540.0
+KEY_LIFE, KEY_PATIENCE = 600.0, 540.0
+MOST_FAILOVERS = 16
 FIRST_PAUSE = 0.2
 LONGEST_PAUSE = 4.0
 UNSENT = " (this try was not sent)"
@@ -22,7 +25,9 @@ UNSENT = " (this try was not sent)"
 class Effect(Enum):
     #: It changes nothing that anybody sees.
     NONE = auto()
-    #: Making it twice is the same as making it once.
+    #: Making it twice is the same as making it once, through any siblings.
+    PORTABLE = auto()
+    #: The same, but only through one node.
     IDEMPOTENT = auto()
     #: A second try could make a second room, link or token.
     NOT_IDEMPOTENT = auto()
@@ -36,18 +41,39 @@ def backoff() -> Iterator[float]:
         longest = min(2 * longest, LONGEST_PAUSE)
 
 
-def retry(http: Http, attempt: Callable[[], T], patience: float, effect: Effect, key: str | None = None) -> T:
+def retry(
+    route: Route,
+    attempt: Callable[[Http, int], T],
+    patience: float,
+    effect: Effect,
+    key: str | None = None,
+    place: object = None,
+) -> T:
+    """`attempt` gets the node, and how often the write has failed over. A `key` holds in its `place`."""
     if key is not None:
         patience = min(patience, KEY_PATIENCE)
     elapsed, pauses, in_doubt = _stopwatch(), backoff(), False
+    last = route.last_try((place, key))
+    if last and effect is Effect.IDEMPOTENT and time.time() - last.at > KEY_LIFE:
+        last = None
     while True:
+        http = route.http
+        this = Try(http.url, last.failovers + (last.url != http.url) if last else 0, time.time())
+        if this.failovers > (MOST_FAILOVERS if effect is Effect.PORTABLE else 0):
+            moved = Disconnected("a sibling has taken over from the node that may have it")
+            raise _unconfirmed(moved, key) from moved
+        if key is not None:
+            route.note_try((place, key), this)
         try:
-            return attempt()
+            return route.watch(http, partial(attempt, http, this.failovers))
         except LedgerpostError as error:
-            in_doubt = in_doubt or _leaves_doubt(error, effect)
+            if _leaves_doubt(error, effect):
+                last, in_doubt = this, True
+            elif key is not None:
+                route.note_try((place, key), last)
             is_safe = not (in_doubt and effect is Effect.NOT_IDEMPOTENT)
-            if is_safe and isinstance(error, TemporaryError) and _may_pass_soon(error, http):
-                pause = max(next(pauses), error.retry_after)
+            if is_safe and isinstance(error, TemporaryError) and _may_pass_soon(error, route):
+                pause = max(next(pauses), error.retry_after) if route.http is http else 0
                 if elapsed() + pause < patience:
                     time.sleep(pause)
                     # The machine may have slept for much longer.
@@ -63,9 +89,9 @@ def _leaves_doubt(error: LedgerpostError, effect: Effect) -> bool:
     return effect is not Effect.NONE and isinstance(error, TemporaryError) and not was_unsent
 
 
-def _may_pass_soon(error: TemporaryError, http: Http) -> bool:
+def _may_pass_soon(error: TemporaryError, route: Route) -> bool:
     """An address at which nothing has ever listened is more likely wrong than down."""
-    return http.has_connected and not isinstance(error, OverQuota)
+    return route.has_connected and not isinstance(error, OverQuota)
 
 
 def _unconfirmed(last: LedgerpostError, key: str | None) -> Unconfirmed:

@@ -3,11 +3,13 @@
 import logging
 import time
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 
 from ._http import Http
 from ._retries import backoff
+from ._route import Route
 from ._seen import Seen
 from .errors import LedgerpostError, TemporaryError
 from .types import RoomMessage, Updates
@@ -16,14 +18,17 @@ from .types import RoomMessage, Updates
 LONGEST_WAIT = 8
 
 
-def follow(http: Http, first: Updates) -> Iterator[Updates]:
-    seen = Seen()
-    update: Updates | None = first
-    while update:
+def follow(route: Route, http: Http, first: Updates) -> Iterator[Updates]:
+    """`first` is from `http`."""
+    seen, resume = Seen(), None
+    polled: tuple[Http, Updates] | None = http, first
+    while polled:
+        http, update = polled
+        resume = update.resume or resume
         _drop_repeats(update, seen)
         if _has_news(update):
             yield update
-        update = _poll(http, update.cursor)
+        polled = _poll(route, http, update.cursor, resume)
 
 
 def _drop_repeats(update: Updates, seen: Seen) -> None:
@@ -54,19 +59,23 @@ def _has_news(it: Updates) -> bool:
     return any((it.messages, it.edited, it.reactions, it.deleted, it.unread, it.rooms, it.me, it.rebuilt))
 
 
-def _poll(http: Http, after: int) -> Updates | None:
-    """Returns `None` once the client is closed."""
-    body, pauses, trouble = msgspec.json.encode({"after": after, "wait": True}), backoff(), None
+def _poll(route: Route, giver: Http, after: int, resume: int | None) -> tuple[Http, Updates] | None:
+    """Returns `None` once the client is closed. Another node takes `after` for that of a lost file, and repeats all."""
+    pauses, trouble = backoff(), None
     while True:
+        http = route.http
+        start = {"resume": resume} if resume and http is not giver else {"after": after}
+        body = msgspec.json.encode({**start, "wait": True})
         try:
-            update = http.request(Updates, "chat/updates", body, quiet=LONGEST_WAIT)
-            return None if http.is_closed else update
+            update = route.watch(http, partial(http.request, Updates, "chat/updates", body, quiet=LONGEST_WAIT))
+            return None if route.is_closed else (http, update)
         except LedgerpostError as error:
-            if http.is_closed:
+            if route.is_closed:
                 return None
             if not isinstance(error, TemporaryError):
                 raise
             if trouble != error.code:
                 logging.getLogger("ledgerpost").warning("the updates of rooms are held up: %s", error)
             trouble = error.code
-            time.sleep(max(next(pauses), error.retry_after))
+            if route.http is http:
+                time.sleep(max(next(pauses), error.retry_after))

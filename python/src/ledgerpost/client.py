@@ -2,8 +2,8 @@
 
 import re
 import secrets
-from collections.abc import Callable, Mapping
-from typing import Self
+from collections.abc import Callable, Iterable, Mapping
+from typing import Self, TypeVar
 from urllib.parse import quote, urlencode
 from weakref import WeakSet
 
@@ -11,9 +11,12 @@ import msgspec
 
 from ._http import TIMEOUT, Http, decode, refusal
 from ._retries import PATIENCE, Effect, retry
+from ._route import Route
 from .errors import Invalid, LedgerpostError, TooLarge
 from .subscription import Subscription
 from .types import Notice, Page, Receipt
+
+T = TypeVar("T")
 
 MAX_PAYLOAD = 64 << 10
 MAX_NAME = 255
@@ -29,10 +32,23 @@ class Client:
     A call is retried for `patience` seconds. A try is given up once the node has been silent for `timeout` seconds.
     """
 
-    def __init__(self, url: str, token: str, *, patience: float = PATIENCE, timeout: float = TIMEOUT) -> None:
-        self._http = Http(url, token, timeout)
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        *,
+        patience: float = PATIENCE,
+        timeout: float = TIMEOUT,
+        siblings: Iterable[str] = (),
+    ) -> None:
+        self._route = Route(url, token, timeout, siblings)
         self._patience = patience
         self._subscriptions: WeakSet[Subscription] = WeakSet()
+
+    @property
+    def siblings(self) -> list[str]:
+        """The other nodes that serve this user. Pass them to a later client, to start while `url` is down."""
+        return self._route.siblings
 
     def publish(self, topic: str, payload: str | bytes, *, key: str | None = None) -> Receipt:
         """Returns once three stores hold the message.
@@ -46,9 +62,11 @@ class Client:
         if len(key.encode()) > MAX_NAME:
             raise Invalid("a key is 1 to 255 bytes")
         path, headers = _path(topic, "messages"), {"Idempotency-Key": _header("key", key)}
-        return retry(
-            self._http, lambda: self._http.request(Receipt, path, body, headers), self._patience, Effect.IDEMPOTENT, key
-        )
+
+        def attempt(http: Http, _failovers: int) -> Receipt:
+            return http.request(Receipt, path, body, headers)
+
+        return retry(self._route, attempt, self._patience, Effect.IDEMPOTENT, key, topic)
 
     def history(
         self, topic: str, *, limit: int = 50, before: str | None = None, after: str | None = None, partial: bool = False
@@ -60,7 +78,7 @@ class Client:
         """
         query = {"limit": limit, "before": before, "after": after, "partial": "true" if partial else None}
         path = _path(topic, "messages?") + urlencode({name: it for name, it in query.items() if it is not None})
-        return retry(self._http, lambda: self._http.request(Page, path), self._patience, Effect.NONE)
+        return self._read(Page, path)
 
     def updates(self, cursors: Mapping[str, str | None], *, limit: int = 50) -> dict[str, Page | LedgerpostError]:
         """For each of up to 500 topics, the page after its cursor, or with `None` its latest.
@@ -69,7 +87,7 @@ class Client:
         """
         topics = [{"topic": topic, "after": after} for topic, after in cursors.items()]
         body = msgspec.json.encode({"topics": topics, "limit": limit})
-        answer = retry(self._http, lambda: self._http.request(_Topics, "updates", body), self._patience, Effect.NONE)
+        answer = self._read(_Topics, "updates", body)
         return {topic: refusal(it) or decode(it, Page) for topic, it in zip(cursors, answer.topics, strict=True)}
 
     def subscribe(
@@ -80,20 +98,23 @@ class Client:
         `after` is a subscription's `cursor`, or a page's `newer`. Without `on_notice`, notices are logged.
         """
         cursor = None if after is None else _header("cursor", after)
-        subscription = Subscription(self._http, _path(topic, "events?notices=true"), cursor, self._patience, on_notice)
+        subscription = Subscription(self._route, _path(topic, "events?notices=true"), cursor, self._patience, on_notice)
         self._subscriptions.add(subscription)
         return subscription
 
     def close(self) -> None:
         for subscription in list(self._subscriptions):
             subscription.close()
-        self._http.close()
+        self._route.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _read(self, answer: type[T], path: str, body: bytes | None = None) -> T:
+        return retry(self._route, lambda http, _: http.request(answer, path, body), self._patience, Effect.NONE)
 
 
 def _path(topic: str, rest: str) -> str:

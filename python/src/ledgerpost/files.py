@@ -48,9 +48,7 @@ def send_file(
         if on_progress:
             on_progress(min(len(pieces) * PIECE, len(data)))
     file = {"name": name, "pieces": pieces, "preview": upload(preview) if preview else None}
-    return calls.ask(
-        RoomMessage, "send_file", Effect.IDEMPOTENT, room=room, text=text, key=secrets.token_hex(16), **file
-    )
+    return calls.ask(RoomMessage, "send_file", Effect.PORTABLE, room=room, text=text, key=secrets.token_hex(16), **file)
 
 
 def fetch_file(rooms: Rooms, message: RoomMessage, *, on_progress: Callable[[int], object] | None = None) -> bytes:
@@ -76,7 +74,7 @@ def fetch_preview(rooms: Rooms, message: RoomMessage) -> bytes:
 
 
 def _patient(rooms: Rooms) -> Calls:
-    return Calls(rooms._calls.http, max(rooms._calls.patience, LEAST_PATIENCE))
+    return Calls(rooms._calls.route, max(rooms._calls.patience, LEAST_PATIENCE))
 
 
 def _in_order(work: Callable[[int], T], items: range) -> Iterator[T]:

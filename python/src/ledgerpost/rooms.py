@@ -2,12 +2,13 @@
 
 import logging
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal, Self
 
 from ._calls import Calls
-from ._http import TIMEOUT, Http
+from ._http import TIMEOUT
 from ._retries import PATIENCE, Effect
+from ._route import Route
 from ._updates import follow
 from .types import (
     Device,
@@ -27,11 +28,11 @@ from .types import (
 
 def sign_up(url: str, code: str, name: str, *, timeout: float = TIMEOUT) -> NewUser:
     """Makes a user by an operator's code. Their token is never shown again."""
-    http = Http(url, None, timeout)
+    route = Route(url, None, timeout)
     try:
-        return Calls(http, PATIENCE).ask(NewUser, "sign_up", Effect.IDEMPOTENT, code=code, name=name)
+        return Calls(route, PATIENCE).ask(NewUser, "sign_up", Effect.IDEMPOTENT, code=code, name=name)
     finally:
-        http.close()
+        route.close()
 
 
 class Rooms:
@@ -41,11 +42,24 @@ class Rooms:
     is given up once the node has been silent for `timeout` seconds.
     """
 
-    def __init__(self, url: str, token: str, *, patience: float = PATIENCE, timeout: float = TIMEOUT) -> None:
-        self._calls = Calls(Http(url, token, timeout), patience)
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        *,
+        patience: float = PATIENCE,
+        timeout: float = TIMEOUT,
+        siblings: Iterable[str] = (),
+    ) -> None:
+        self._calls = Calls(Route(url, token, timeout, siblings), patience)
+
+    @property
+    def siblings(self) -> list[str]:
+        """The other nodes that serve this user. Pass them to a later client, to start while `url` is down."""
+        return self._calls.route.siblings
 
     def close(self) -> None:
-        self._calls.http.close()
+        self._calls.route.close()
 
     def __enter__(self) -> Self:
         return self
@@ -123,7 +137,7 @@ class Rooms:
         The client's own retries need none.
         """
         key = secrets.token_hex(16) if key is None else key
-        return self._calls.ask(RoomMessage, "send", Effect.IDEMPOTENT, room=room, text=text, reply_to=reply_to, key=key)
+        return self._calls.ask(RoomMessage, "send", Effect.PORTABLE, room=room, text=text, reply_to=reply_to, key=key)
 
     def typing(self, room: str) -> None:
         """Starts the read that a send to a quiet private room would wait for."""
@@ -157,7 +171,7 @@ class Rooms:
 
     def mark_read(self, room: str, message: str | None = None) -> Unread:
         """Moves the read mark on, to a message or to the room's end."""
-        return self._calls.ask(Unread, "mark_read", Effect.IDEMPOTENT, room=room, message=message)
+        return self._calls.ask(Unread, "mark_read", Effect.PORTABLE, room=room, message=message)
 
     def search(
         self,
@@ -178,7 +192,8 @@ class Rooms:
 
     def follow(self, after: int | None = None) -> Iterator[Updates]:
         """Each update after a cursor, or from this call on. It outlasts any outage, and ends within 8 s of `close`."""
-        return follow(self._calls.http, self.updates(after))
+        first = self.updates(after)
+        return follow(self._calls.route, self._calls.route.http, first)
 
     # Moderation
 

@@ -1,15 +1,18 @@
 """A topic's live messages, over one stream of server-sent events after another."""
 
 import logging
+import re
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Self
 
 from urllib3 import BaseHTTPResponse
 
 from ._http import Http, decode, refusal, translated_errors
 from ._retries import Effect, backoff, retry
+from ._route import Route
 from ._seen import Seen
 from .errors import Disconnected, LedgerpostError, TemporaryError
 from .types import Message, Notice
@@ -26,14 +29,15 @@ class Subscription:
     """An iterator that outlasts any outage with no gap, and drops repeats. It ends once it or its client is closed."""
 
     def __init__(
-        self, http: Http, path: str, after: str | None, patience: float, on_notice: Callable[[Notice], object] | None
+        self, route: Route, path: str, after: str | None, patience: float, on_notice: Callable[[Notice], object] | None
     ) -> None:
-        self._http, self._path = http, path
+        self._route, self._path = route, path
         self._cursor = after or ""
         self._on_notice = on_notice or self._log
         self._closed = threading.Event()
         self._reading = threading.Lock()
-        self._messages = self._follow(retry(http, self._open, patience, Effect.NONE))
+        opened = retry(route, lambda http, _: self._request(http), patience, Effect.NONE)
+        self._messages = self._follow(self._take(*opened))
 
     @property
     def cursor(self) -> str:
@@ -56,19 +60,32 @@ class Subscription:
     def close(self) -> None:
         """Any thread may call it, also while another waits for a message."""
         self._closed.set()
-        # Each of these says that the connection has ended already.
-        with suppress(ValueError, RuntimeError, OSError):
-            self._response.shutdown()
+        self._shut_down()
         # A thread that is reading closes the connection itself.
         if self._reading.acquire(blocking=False):
             self._response.close()
             self._reading.release()
 
-    def _open(self) -> Iterator[Event]:
-        self._response = self._http.open(self._path, headers={"Last-Event-ID": self._cursor}, quiet=HEARTBEAT)
+    def _shut_down(self) -> None:
+        """Wakes any thread that is reading."""
+        # Each of these says that the connection has ended already.
+        with suppress(ValueError, RuntimeError, OSError):
+            self._response.shutdown()
+
+    def _request(self, http: Http) -> tuple[Http, BaseHTTPResponse, bytes]:
+        """It may be given up while it waits, so it changes nothing. It reads as far as the first cursor."""
+        response = http.open(self._path, headers={"Last-Event-ID": self._cursor}, quiet=HEARTBEAT)
+        start = b""
+        while not re.search(rb"(^|\n)id: .*\n\n", start, re.DOTALL):
+            start += _chunk(response)
+        return http, response, start
+
+    def _take(self, http: Http, response: BaseHTTPResponse, start: bytes) -> Iterator[Event]:
+        self._http, self._response = http, response
         if self._closed.is_set():
             self.close()
-        events = _events(self._response)
+        unread = [start]
+        events = _events(lambda: unread.pop() if unread else self._route.watch(http, partial(_chunk, response)))
         self._cursor = next(event[b"id"] for event in events if b"id" in event).decode()
         return events
 
@@ -77,7 +94,9 @@ class Subscription:
         while not self._closed.is_set():
             try:
                 if events is None:
-                    events, trouble = self._open(), None
+                    http = self._http = self._route.http
+                    events = self._take(*self._route.watch(http, partial(self._request, http)))
+                    trouble = None
                     self._on_notice(Notice("live"))
                 for message in self._read(events):
                     if seen.add(message.id, message.sent_at):
@@ -91,8 +110,10 @@ class Subscription:
                 if trouble != error.code:
                     self._on_notice(Notice("interrupted", error.code, str(error)))
                 events, trouble = None, error.code
-                self._closed.wait(max(next(pauses), error.retry_after))
+                if self._route.http is self._http:
+                    self._closed.wait(max(next(pauses), error.retry_after))
             finally:
+                self._shut_down()
                 self._response.close()
 
     def _read(self, events: Iterator[Event]) -> Iterator[Message]:
@@ -115,14 +136,18 @@ class Subscription:
         logging.getLogger("ledgerpost").log(level, "a subscription says %s", notice)
 
 
-def _events(response: BaseHTTPResponse) -> Iterator[Event]:
+def _chunk(response: BaseHTTPResponse) -> bytes:
+    with translated_errors():
+        chunk = response.read1(READ_SIZE)
+    if not chunk:
+        raise Disconnected("the node ended the stream")
+    return chunk
+
+
+def _events(read: Callable[[], bytes]) -> Iterator[Event]:
     """Gives only whole events, so that a cursor never passes a message which was cut off."""
     rest = b""
     while True:
-        with translated_errors():
-            chunk = response.read1(READ_SIZE)
-        if not chunk:
-            raise Disconnected("the node ended the stream")
-        *events, rest = (rest + chunk).split(b"\n\n")
+        *events, rest = (rest + read()).split(b"\n\n")
         for event in events:
             yield dict(line.partition(b": ")[::2] for line in event.split(b"\n"))

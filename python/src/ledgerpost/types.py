@@ -189,6 +189,8 @@ class Updates(Struct):
     rebuilt: bool
     cursor: int
     more: bool
+    #: Stands for `cursor` on a sibling.
+    resume: int | None = None
 
 
 class Member(Struct):

@@ -11,6 +11,7 @@ import {
 } from "../client/index.ts";
 import { pause } from "../client/link.ts";
 import { History, mayPass } from "./history.ts";
+import { isOwnNode } from "./rows.ts";
 import { Publisher } from "./publisher.ts";
 import type { Saved } from "./saved.ts";
 import type { Outgoing, Sender } from "./sender.ts";
@@ -131,8 +132,8 @@ export class Channel {
   }
 
   isMine({ sender, origin, verified }: Message): boolean {
-    const { user, node } = this.client.identity;
-    return verified && sender === user && origin === node;
+    const { identity } = this.client;
+    return verified && sender === identity.user && isOwnNode(origin, identity);
   }
 
   /** Adds one of history, and returns the copy that is kept. */

@@ -9,6 +9,7 @@ import { button, checkLength, h, render, submitted, type Child } from "../page/d
 import { brief, nodeId, sentence } from "../page/format.ts";
 import { onNotificationClick } from "../page/push.ts";
 import { HOME, isSignedIn, store } from "../page/session.ts";
+import { withSiblings } from "../page/siblings.ts";
 import { isInSight, onSightChange } from "../page/sight.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
@@ -40,23 +41,25 @@ let drawPending = true;
 let drafting: Channel | undefined;
 
 const linked = new URLSearchParams(location.hash.slice(1));
-const [signUpCode, roomLink, messageLink] = ["signup", "join", "message"].map((it) =>
-  linked.get(it),
+const [signUpCode, resetCode, roomLink, messageLink] = ["signup", "reset", "join", "message"].map(
+  (it) => linked.get(it),
 );
 if (signUpCode) await signUp(signUpCode);
+else if (resetCode) await signUp(resetCode, { isReset: true });
 const hint = "Chat with the token that this node's operator gave you.";
-const [client, token] = await signIn(hint, async (endpoint) => {
+const [client, endpoint] = await signIn(hint, async (home) => {
+  const endpoint = withSiblings(home);
   const onLink = (reason?: LedgerpostError) => {
     trouble = reason;
     forgetIfRevoked(endpoint.token, reason);
     changed();
   };
-  return [await Client.connect(endpoint, { onLink }), endpoint.token] as const;
+  return [await Client.connect(endpoint, { onLink }), endpoint] as const;
 });
-const saved = new Saved(new Vault(token, mergeEntry), client.identity.user);
+const saved = new Saved(new Vault(endpoint.token, mergeEntry), client.identity.user);
 const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
-const account = new Account({ url: HOME, token }, saved, () => {
+const account = new Account(endpoint, saved, () => {
   changed();
   // A hidden tab gets no frames, and only its title shows.
   if (document.hidden) drawTitle();
@@ -81,7 +84,6 @@ const joiner = h("input", {
   autocapitalize: "none",
   oninput: () => joiner.setCustomValidity(""),
 });
-const { user, node } = client.identity;
 const whoAmI = h("div");
 const channelPane = h(
   "main",
@@ -172,6 +174,7 @@ function draw(): void {
   if (room && timeline) roomPane.show(room, timeline, menuButton(channels.all));
   else drawChannel();
   // Rooms show the account's name, and channels the user's.
+  const { user, node } = client.identity;
   const called = account.me?.name ?? user;
   render(
     whoAmI,

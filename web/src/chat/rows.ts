@@ -123,6 +123,9 @@ function row(key: string, state: string, head: Child, content: Child[]): Element
   return h("article", { class: `message ${state}`, "data-key": key }, head, h("div", {}, content));
 }
 
+export const isOwnNode = (id: string, { node, siblings = [] }: Hello) =>
+  id === node || siblings.some((it) => it.node === id);
+
 /** Another node may call its users anything, so their node stands beside their name. */
 function heading({ sender, origin, verified, time }: Said, me: Hello): Child {
   return h(
@@ -130,7 +133,7 @@ function heading({ sender, origin, verified, time }: Said, me: Hello): Child {
     {},
     avatar(sender, origin),
     h("bdi", "sender", sender),
-    verified ? origin !== me.node && nodeName(origin, me) : unverified(),
+    verified ? !isOwnNode(origin, me) && nodeName(origin, me) : unverified(),
     clock(time),
   );
 }

@@ -2,6 +2,7 @@
 // drafts for this one.
 
 import type { ErrorCode, Message, Stamp } from "../client/index.ts";
+import type { Tried } from "../client/failover.ts";
 import { HOME } from "../page/session.ts";
 import { UNSENT, type Vault } from "../page/vault.ts";
 
@@ -54,6 +55,7 @@ export interface Unsent extends Place {
   stamp?: Stamp;
   /** In a room, the account's name at a try that may have stored it. */
   triedAs?: string;
+  tried?: Tried;
   /** Why it is no longer tried. */
   verdict?: Verdict;
 }

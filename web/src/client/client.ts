@@ -1,5 +1,5 @@
 import { isRefusal, isTemporary, LedgerpostError, refused, type Refusal } from "./error.ts";
-import { ANSWER_TIMEOUT_MS, call, toBase64 } from "./http.ts";
+import { ANSWER_TIMEOUT_MS, toBase64 } from "./http.ts";
 import { Link, type OnTrouble } from "./link.ts";
 import { Outbox, Producer, type PublishOptions } from "./outbox.ts";
 import { subscribe, type SubscribeOptions, type Subscription } from "./subscription.ts";
@@ -38,7 +38,10 @@ export class Client {
     endpoint: Endpoint,
     { patienceMs = DEFAULT_PATIENCE_MS, onLink }: ClientOptions = {},
   ): Promise<Client> {
-    return new Client(await Link.open(endpoint, onLink), patienceMs);
+    return new Client(
+      await Link.open(endpoint, "ws?notices=true&cursors=true", onLink),
+      patienceMs,
+    );
   }
 
   static freshKey(): string {
@@ -97,7 +100,7 @@ export class Client {
     const given = Object.entries(query).filter(([, value]) => value != null);
     const search = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
     const path = `topics/${encodeURIComponent(topic.toWellFormed())}/messages?${search}`;
-    return call<Page>(this.link.endpoint, path);
+    return this.link.fetch<Page>(path);
   }
 
   /**
@@ -106,7 +109,7 @@ export class Client {
    */
   async updates(topics: { topic: string; after?: string }[], limit?: number): Promise<Update[]> {
     type Answer = { topics: ({ topic: string } & (Page | Refusal))[] };
-    const ask = () => call<Answer>(this.link.endpoint, "updates", { topics, limit });
+    const ask = () => this.link.fetch<Answer>("updates", { topics, limit });
     const answer = await this.retry(ask);
     return answer.topics.map(({ topic, ...rest }) =>
       isRefusal(rest) ? { topic, error: refused(rest) } : { topic, page: rest },

@@ -84,22 +84,25 @@ export class Connection {
   run?: number;
   private readonly socket: WebSocket;
   private readonly requests = new Map<number, Answers>();
+  /** Aborts once the node is no longer wanted. */
+  readonly left = new AbortController();
   private lastTag = CONNECTION;
   private watchdog?: ReturnType<typeof setTimeout>;
   private probe?: ReturnType<typeof setTimeout>;
   private isSilent = false;
+  private hasSiblings = false;
   private greeting?: Promise<void>;
   private onClosed!: (reason: LedgerpostError) => void;
 
+  /** `path` is the WebSocket's, under `/v1/`. `onHello` also hears the greetings that the node repeats. */
   constructor(
-    endpoint: Endpoint,
+    readonly endpoint: Endpoint,
+    path: string,
+    private readonly onHello: (hello: Hello) => void,
     private readonly onSilence?: (isSilent: boolean) => void,
   ) {
     checkToken(endpoint.token);
-    const url = locate(endpoint, endpoint.socket ?? "ws?notices=true&cursors=true").href.replace(
-      /^http/,
-      "ws",
-    );
+    const url = locate(endpoint, path).href.replace(/^http/, "ws");
     this.socket = new (Socket ?? WebSocket)(url, [PROTOCOL, `bearer.${endpoint.token}`]);
     this.socket.onclose = this.socket.onerror = () => this.close();
     this.closed = new Promise((resolve) => (this.onClosed = resolve));
@@ -108,7 +111,9 @@ export class Connection {
       this.socket.onmessage = ({ data }) => this.read(JSON.parse(data as string) as Frame, resolve);
       void this.closed.then(reject);
     });
-    this.hello = greeted.catch(async () => Promise.reject(await diagnose(endpoint)));
+    this.hello = greeted.catch(async () =>
+      Promise.reject(await diagnose(endpoint, this.left.signal)),
+    );
   }
 
   /** Sends a request on a connection that has not failed. The caller must end its answers. */
@@ -173,11 +178,20 @@ export class Connection {
     const { type, ...fields } = frame;
     if (frame.type === "hello") {
       this.run = frame.run;
-      greet({ node: frame.node, user: frame.user });
+      const { node, user, siblings } = frame;
+      const hello = { node, user, ...(siblings && { siblings }) };
+      this.hasSiblings = !!siblings;
+      this.onHello(hello);
+      greet(hello);
     }
     if (type !== "error") this.requests.get(tag)?.push(fields);
-    else if (tag === CONNECTION) this.close(refused(fields as Refusal));
+    else if (tag === CONNECTION) this.end(refused(fields as Refusal));
     else this.requests.get(tag)?.end(refused(fields as Refusal));
+  }
+
+  /** A sibling may still take a token that this node does not. The next connection tells. */
+  private end(reason: LedgerpostError): void {
+    this.close(this.hasSiblings && reason.code === "unauthorized" ? disconnected() : reason);
   }
 
   /** Starts again with each frame. */
@@ -208,8 +222,8 @@ export class Connection {
 }
 
 /** A browser hides why a WebSocket was refused, so this asks the same path over plain HTTP. */
-async function diagnose(endpoint: Endpoint): Promise<LedgerpostError> {
-  const error = await call(endpoint, "ws").catch((error: unknown) => error);
+async function diagnose(endpoint: Endpoint, signal: AbortSignal): Promise<LedgerpostError> {
+  const error = await call(endpoint, "ws", undefined, {}, signal).catch((error: unknown) => error);
   // `invalid` only objects that this request is no WebSocket.
   return error instanceof LedgerpostError && error.code !== "invalid" ? error : disconnected();
 }

@@ -43,9 +43,12 @@ export async function call<T>(
   path: string,
   question?: object,
   headers: Record<string, string> = {},
+  signal?: AbortSignal,
 ): Promise<T> {
   checkToken(endpoint.token);
+  if (signal?.aborted) throw disconnected();
   const abort = new AbortController();
+  signal?.addEventListener("abort", () => abort.abort(), abort);
   let timer: ReturnType<typeof setTimeout> | undefined;
   const expectMore = () => {
     clearTimeout(timer);
@@ -59,7 +62,10 @@ export async function call<T>(
   })
     .then(async (response) => [response.ok, await readJson(response, expectMore)] as const)
     .catch(() => Promise.reject(disconnected()))
-    .finally(() => clearTimeout(timer));
+    .finally(() => {
+      clearTimeout(timer);
+      abort.abort();
+    });
   if (!ok) throw isRefusal(body) ? refused(body) : disconnected();
   return body as T;
 }

@@ -1,7 +1,9 @@
-// The way to a node: one connection after another, until the client is closed.
+// The way to a node or its siblings: one connection after another, until the client is closed.
 
 import { Connection, type Answers, type Request } from "./connection.ts";
-import { LedgerpostError, unsent } from "./error.ts";
+import { disconnected, hasCode, LedgerpostError, unsent } from "./error.ts";
+import { call } from "./http.ts";
+import { Route } from "./route.ts";
 import type { Endpoint, Hello } from "./types.ts";
 
 const FIRST_PAUSE_MS = 200;
@@ -11,23 +13,44 @@ const LONGEST_PAUSE_MS = 4000;
 export type OnTrouble = (trouble?: LedgerpostError) => void;
 
 export class Link {
+  /** From the latest greeting. */
+  identity!: Hello;
+  private connection: Connection;
   /** Settles when the present attempt to connect does. */
   private ready: Promise<unknown> = Promise.resolve();
   /** Why the link has stopped for good. */
   private failure?: LedgerpostError;
+  private readonly unwatch: () => void;
 
   private constructor(
-    readonly endpoint: Endpoint,
-    private connection: Connection,
-    readonly identity: Hello,
+    private readonly route: Route,
+    private readonly path: string,
     private readonly onTrouble?: OnTrouble,
   ) {
-    void this.stayConnected();
+    this.connection = this.dial();
+    this.unwatch = route.watch(() => {
+      this.connection.left.abort();
+      this.connection.close();
+    });
   }
 
-  static async open(endpoint: Endpoint, onTrouble?: OnTrouble): Promise<Link> {
-    const connection = dial(endpoint, onTrouble);
-    return new Link(endpoint, connection, await connection.hello, onTrouble);
+  /** `path` is the WebSocket's, under `/v1/`. */
+  static async open(endpoint: Endpoint, path: string, onTrouble?: OnTrouble): Promise<Link> {
+    const route = Route.of(endpoint);
+    await route.review();
+    const link = new Link(route, path, onTrouble);
+    await link.connection.hello.catch((error: unknown) => {
+      link.close();
+      throw error;
+    });
+    void link.stayConnected();
+    return link;
+  }
+
+  /** Like `call`, through the present node. */
+  fetch<T>(path: string, question?: object): Promise<T> {
+    const { endpoint, left } = this.connection;
+    return call<T>(endpoint, path, question, {}, left.signal);
   }
 
   /** That of the present connection, once it has been greeted. */
@@ -52,6 +75,7 @@ export class Link {
 
   close(): void {
     this.failure ??= new LedgerpostError("invalid", "the client is closed");
+    this.unwatch();
     this.connection.close(this.failure);
   }
 
@@ -77,26 +101,38 @@ export class Link {
       trouble = failure ?? (await this.connection.closed);
     }
     if (this.failure) return;
+    this.unwatch();
     this.failure = trouble;
     this.onTrouble?.(trouble);
   }
 
   /** Resolves with the reason if it fails. */
   private async redial(failures: number): Promise<LedgerpostError | undefined> {
-    await pause(failures);
+    const { signal } = this.connection.left;
+    if (!signal.aborted) await this.route.review();
+    await pause(signal.aborted ? 0 : failures);
     if (this.failure) return this.failure;
-    this.connection = dial(this.endpoint, this.onTrouble);
-    return this.connection.hello.then(
+    this.connection = this.dial();
+    const { hello, left } = this.connection;
+    return hello.then(
       () => undefined,
-      (error: unknown) => error as LedgerpostError,
+      async (error: unknown) => {
+        if (hasCode(error, "unauthorized")) await this.route.review();
+        return left.signal.aborted ? disconnected() : (error as LedgerpostError);
+      },
     );
   }
-}
 
-function dial(endpoint: Endpoint, onTrouble?: OnTrouble): Connection {
-  const silence = new LedgerpostError("disconnected", "the node does not answer");
-  const onSilence = (isSilent: boolean) => onTrouble?.(isSilent ? silence : undefined);
-  return new Connection(endpoint, onTrouble && onSilence);
+  private dial(): Connection {
+    const { route, path, onTrouble } = this;
+    const silence = new LedgerpostError("disconnected", "the node does not answer");
+    const onSilence = (isSilent: boolean) => onTrouble?.(isSilent ? silence : undefined);
+    const onHello = (hello: Hello) => {
+      this.identity = hello;
+      route.learn(hello.siblings?.map(({ url }) => url) ?? []);
+    };
+    return new Connection(route.endpoint, path, onHello, onTrouble && onSilence);
+  }
 }
 
 /** Longer after more failures, and jittered so that a node's clients do not return together. */

@@ -15,6 +15,7 @@ const LONGEST_RETRY_MS = 9 * 60_000;
 /** A refusal does not say whether the stamp was at fault, so this many new ones are tried. */
 const MAX_NEW_STAMPS = 2;
 const TOO_LATE = "it is too late to retry";
+const MOVED = "a sibling has taken over from the node that may have it";
 
 export interface PublishOptions {
   /** Publishes with the same key, within 10 minutes, are one message. Retries need none. */
@@ -31,6 +32,7 @@ export interface PublishOptions {
 
 /** Where and when a try was sent. */
 interface Try {
+  node: string;
   run?: number;
   steady: number;
   wall: number;
@@ -158,28 +160,39 @@ export class Outbox {
   /** Takes the stamp of an earlier call, or else a new one from the node. */
   private async stamp(item: Item): Promise<void> {
     let saved = earlierStamp(item);
-    if (!saved && item.stamp && !item.isStampStale && item.number < this.passed) return;
+    const isGood = item.stamp?.node === this.link.identity.node && !item.isStampStale;
+    if (!saved && isGood && item.number < this.passed) return;
     if (!saved) {
       item.isStampStale = true;
       const request = () => ({ type: "hello", topic: this.topic });
-      const { now } = await this.link.attempt<{ now: number }>(request);
+      const { now, node } = await this.link.attempt<{ now: number; node: string }>(request);
       // An earlier one has failed meanwhile, and will get a later time.
       if (this.waiting.some((other) => other.number < item.number && needsStamp(other)))
         throw unsent(this.trouble ?? outOfTurn());
       [saved, item.isStampStale] = [earlierStamp(item), false];
       if (item.topicTime) this.followed = Math.max(this.followed, item.topicTime) + 1;
       const sent_at = Math.max(now, item.topicTime ? this.followed : 0);
-      item.stamp = { sent_at, salt: Math.floor(Math.random() * 2 ** 32) };
+      item.stamp = { sent_at, salt: Math.floor(Math.random() * 2 ** 32), node };
     }
     item.signal?.throwIfAborted();
-    if (saved) [item.stamp, item.doubt] = [saved, this.now()];
+    if (saved)
+      [item.stamp, item.doubt] = [
+        saved,
+        { ...this.now(), ...(saved.node && { node: saved.node }) },
+      ];
     item.onStamp?.(timeOf(item.stamp!), item.stamp!);
   }
 
   private request(item: Item, after?: number) {
     const { base64, stamp, doubt, number } = item;
     const publish = { type: "publish", topic: this.topic, base64, key: item.key };
-    if (stamp) return { ...publish, stamp, first_try: !doubt && !item.topicTime };
+    const { node } = this.link.identity;
+    if (doubt && doubt.node !== node) throw new LedgerpostError("invalid", MOVED);
+    if (stamp && !doubt && stamp.node !== node) throw unsent(outOfTurn());
+    if (stamp) {
+      const { sent_at, salt } = stamp;
+      return { ...publish, stamp: { sent_at, salt }, first_try: !doubt && !item.topicTime };
+    }
     if (doubt && age(doubt) > LONGEST_RETRY_MS) throw new LedgerpostError("invalid", TOO_LATE);
     const { id: producer, floor } = this.producer;
     if (this.kindOf(item) === "number")
@@ -190,14 +203,24 @@ export class Outbox {
   }
 
   private now(): Try {
-    return { run: this.link.run, steady: performance.now(), wall: Date.now() };
+    return {
+      node: this.link.identity.node,
+      run: this.link.run,
+      steady: performance.now(),
+      wall: Date.now(),
+    };
   }
 
   private onFailure(item: Item, error: unknown): void {
     const isLasting = error instanceof LedgerpostError && !error.temporary;
     const isInvalid = isLasting && error.code === "invalid";
     if (isLasting && isInDoubt(item))
-      return item.reject(unconfirmed(error, isInvalid && item.stamp ? TOO_LATE : undefined));
+      return item.reject(
+        unconfirmed(
+          error,
+          isInvalid && item.stamp && error.message !== MOVED ? TOO_LATE : undefined,
+        ),
+      );
     // The node answers again, so nothing is given up for what went before.
     if (isLasting && this.window > 0) [this.failures, this.trouble] = [0, undefined];
     if (isTemporary(error)) {

@@ -1,6 +1,7 @@
 // Accounts and rooms, as docs/rooms.md describes them.
 
 import { hasCode, unconfirmed, wasUnsent } from "./error.ts";
+import { Failover, type CallOptions } from "./failover.ts";
 import { Link, type OnTrouble } from "./link.ts";
 import type { Endpoint } from "./types.ts";
 
@@ -178,6 +179,8 @@ export interface Updates {
   rebuilt: boolean;
   cursor: number;
   more: boolean;
+  /** Stands for `cursor` on a sibling. */
+  resume?: number | null;
 }
 
 type None = Record<string, never>;
@@ -216,7 +219,7 @@ export interface Calls {
   messages: [RoomQuery, RoomPage];
   mark_read: [In<{ message?: string }>, Unread];
   search: [Search, Found];
-  updates: [{ after?: number; wait?: boolean }, Updates];
+  updates: [{ after?: number; resume?: number; wait?: boolean }, Updates];
   members: [In<{ after?: string }>, { members: Person[]; links: number; next: string | null }];
   describe: [In<{ name?: string; description?: string; open?: boolean }>, None];
   invite: [To, None];
@@ -268,19 +271,30 @@ const HARMLESS: (keyof Calls)[] = [
 
 /** A connection for these calls. It reconnects by itself, and retries no call. */
 export class Rooms {
-  private constructor(private readonly link: Link) {}
+  private readonly failover: Failover;
+
+  private constructor(private readonly link: Link) {
+    this.failover = new Failover(link.identity.node);
+  }
 
   static async connect(endpoint: Endpoint, onLink?: OnTrouble): Promise<Rooms> {
-    return new Rooms(await Link.open({ ...endpoint, socket: "chat" }, onLink));
+    return new Rooms(await Link.open(endpoint, "chat", onLink));
   }
 
   /** A write whose answer is lost fails with `unconfirmed`. */
   async call<Type extends keyof Calls>(
     type: Type,
     fields: Calls[Type][0],
+    options: CallOptions = {},
   ): Promise<Calls[Type][1]> {
+    const request = { type, ...(fields as object) };
+    let node = "";
     try {
-      return await this.link.attempt(() => ({ type, ...(fields as object) }));
+      const answer = await this.link.attempt<Calls[Type][1]>(() =>
+        this.failover.adapt(request, (node = this.link.identity.node), options),
+      );
+      this.failover.note(request, node, answer as object);
+      return answer;
     } catch (error) {
       const isLost = hasCode(error, "disconnected") && !wasUnsent(error);
       throw isLost && !HARMLESS.includes(type) ? unconfirmed(error) : error;

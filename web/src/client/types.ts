@@ -4,14 +4,18 @@ export interface Endpoint {
   /** Such as `http://127.0.0.1:7700`. */
   url: string | URL;
   token: string;
-  /** The path of the WebSocket under `/v1/`, unless it is the one for topics. */
-  socket?: string;
+  /** What `onSiblings` last heard, so that a client can start while `url` is down. */
+  siblings?: string[];
+  /** Hears the addresses of the other nodes that serve this user, when they change. */
+  onSiblings?: (urls: string[]) => void;
 }
 
 /** Who the node takes a connection for. */
 export interface Hello {
   node: string;
   user: string;
+  /** The other nodes that serve this user, if there are any. */
+  siblings?: { node: string; url: string }[];
 }
 
 /** Has `text` if its payload is UTF-8, and otherwise `base64`. */
@@ -32,6 +36,8 @@ export interface Message {
 export interface Stamp {
   sent_at: number;
   salt: number;
+  /** The node that gave it. Through another, it would make another message. */
+  node?: string;
 }
 
 /** Says that a message is on the disks of `copies`. */

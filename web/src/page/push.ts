@@ -1,13 +1,7 @@
 // This browser's subscription to Web Push.
 
 import { HOME } from "./session.ts";
-
-declare const trustedTypes: { createPolicy<Rules>(name: string, rules: Rules): Rules } | undefined;
-
-/** The content policy allows one such policy, so taking its name leaves none for other scripts. */
-const rules = { createScriptURL: (name: "worker.js") => new URL(name, HOME).href };
-const policy =
-  typeof trustedTypes === "undefined" ? rules : trustedTypes.createPolicy("worker", rules);
+import { startWorker } from "./worker.ts";
 
 export const CAN_PUSH = "serviceWorker" in navigator && "PushManager" in window;
 
@@ -20,10 +14,7 @@ export const currentPush = async () => (await registration())?.pushManager.getSu
 
 /** It is always a new one, since an old one may bring another account's notifications. */
 export async function startPush(applicationServerKey: string): Promise<PushSubscription> {
-  const { pushManager } = await navigator.serviceWorker.register(
-    policy.createScriptURL("worker.js"),
-  );
-  await navigator.serviceWorker.ready;
+  const { pushManager } = await startWorker();
   await endPush();
   return pushManager.subscribe({ userVisibleOnly: true, applicationServerKey });
 }

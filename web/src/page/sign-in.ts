@@ -11,7 +11,10 @@ import { closeVault, lockVaults, lossAtSignOut } from "./vault.ts";
 /** The two pages take different tokens, so each keeps its own. */
 const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
 const PAGES = ["", "console"];
-const KEY = tokenKey(location.pathname.slice(HOME.pathname.length));
+const PAGE = location.pathname.slice(HOME.pathname.length);
+const KEY = tokenKey(PAGE);
+/** The console's token is the admin's. */
+const REMEMBERS_BY_DEFAULT = PAGE !== "console";
 const FAREWELL_MS = 2000;
 
 // Following a link to the open page changes only the fragment, and loads nothing by itself.
@@ -37,7 +40,7 @@ export async function signIn<T>(
 
   if (!isSignedIn()) forgetSession();
   let token = linked ?? sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
-  let remember = token !== null && token === localStorage.getItem(KEY);
+  let remember = token === null ? REMEMBERS_BY_DEFAULT : token === localStorage.getItem(KEY);
   for (let problem: unknown; ;) {
     if (token !== null) {
       try {
@@ -52,7 +55,7 @@ export async function signIn<T>(
         return opened;
       } catch (error) {
         problem = error;
-        if (forgetIfRevoked(token, error)) remember = false;
+        if (forgetIfRevoked(token, error)) remember = REMEMBERS_BY_DEFAULT;
       }
     }
     [token, remember] = await ask(hint, problem, isTemporary(problem) ? token : null, remember);

@@ -70,7 +70,7 @@ export class Account {
     return this.outboxes.get(room)?.hasProblem || this.uploads.hasProblemIn(room);
   }
 
-  readonly call: Rooms["call"] = async (type, fields) => {
+  readonly call: Rooms["call"] = async (type, fields, options) => {
     const onLink = (trouble: unknown) => {
       this.problem = trouble;
       this.changed();
@@ -79,7 +79,7 @@ export class Account {
       this.rooms = undefined;
       throw error;
     });
-    return (await this.rooms).call(type, fields);
+    return (await this.rooms).call(type, fields, options);
   };
 
   outbox(room: string): Outbox {

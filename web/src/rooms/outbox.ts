@@ -2,6 +2,7 @@
 
 import { Sender, type Outgoing } from "../chat/sender.ts";
 import { leavesDoubt, LedgerpostError, unconfirmed } from "../client/error.ts";
+import type { Tried } from "../client/failover.ts";
 import { pause } from "../client/link.ts";
 import type { RoomMessage } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
@@ -12,6 +13,8 @@ const TYPING_MS = 1000;
 const ECHO_MS = 1000;
 /** A retry under another name would be another message. */
 const RENAMED = new LedgerpostError("invalid", "your name has changed since");
+/** A browser that crashes loses its last writes, so what it left may have been tried through any sibling. */
+const ELSEWHERE = { node: "", failovers: 0 };
 
 export class Outbox extends Sender {
   /** By their ids, those that are acknowledged and that updates have yet to bring. */
@@ -79,7 +82,12 @@ export class Outbox extends Sender {
         if (verdict) throw new LedgerpostError(verdict.code, verdict.message);
         if (wasTried && triedAs !== name) throw RENAMED;
         this.update(outgoing, { triedAs: name });
-        const message = await account.call("send", { room, text, key, reply_to });
+        const onTry = (tried: Tried) => this.update(outgoing, { tried });
+        const options = {
+          tried: current.tried ?? (outgoing.isLeft ? ELSEWHERE : undefined),
+          onTry,
+        };
+        const message = await account.call("send", { room, text, key, reply_to }, options);
         const { echo, deleted } = this.sending;
         const isShown =
           echo === message.id || account.timeline?.messages.some(({ id }) => id === message.id);

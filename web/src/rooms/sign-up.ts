@@ -1,4 +1,4 @@
-// Makes a user for one who has followed an operator's sign-up link.
+// Makes a user for one who has followed an operator's sign-up link, or a new token for a reset link.
 
 import { call } from "../client/http.ts";
 import { check, checkbox, copyable } from "../page/dialog.ts";
@@ -7,8 +7,10 @@ import { sentence } from "../page/format.ts";
 import { HOME } from "../page/session.ts";
 import { brand, offerToken, remembersToken } from "../page/sign-in.ts";
 
+const RESET = "You keep your account and rooms. All your earlier tokens and devices stop working.";
+
 /** Resolves once the sign-in that follows has a token to use. */
-export async function signUp(code: string): Promise<void> {
+export async function signUp(code: string, { isReset = false } = {}): Promise<void> {
   const name = h("input", { id: "name", required: true, dir: "auto" });
   const alert = h("p", { class: "bad", role: "alert" });
   // The link is used up once the node has answered, so a reload must find the token.
@@ -24,20 +26,21 @@ export async function signUp(code: string): Promise<void> {
       "muted",
       "This node's operator can read all that you read and write here.",
     );
-    await ask("Sign up", trust, h("label", { for: "name" }, "Your name"), name, alert);
+    if (isReset) await ask("Get a new token", h("p", "muted", RESET), alert);
+    else await ask("Sign up", trust, h("label", { for: "name" }, "Your name"), name, alert);
     const endpoint = { url: HOME, token: "none" };
     const headers = { "ledgerpost-try": `${id}/${++tries}` };
     token = await call<{ token: string }>(
       endpoint,
       "chat/sign_up",
-      { code, name: name.value },
+      isReset ? { code } : { code, name: name.value },
       headers,
     )
       .then((answer) => answer.token)
       .catch((error: unknown) => void render(alert, sentence(error)));
   }
   sessionStorage.setItem(key, token);
-  const remember = checkbox();
+  const remember = checkbox(true);
   await ask(
     "Continue",
     h("p", {}, "Keep this token. You sign in with it, and it cannot be shown again."),

@@ -1,10 +1,17 @@
-// The service worker. It shows pushes and opens their messages, and has no token and no cache.
+// The service worker. It shows pushes, opens their messages and keeps the page. It has no token.
 
 import type { RoomNotification } from "../client/rooms.ts";
+import { isKept, keepAll, serve } from "./cache.ts";
 
 declare const self: ServiceWorkerGlobalScope;
 
 self.addEventListener("install", () => void self.skipWaiting());
+
+self.addEventListener("message", (event) => event.waitUntil(keepAll()));
+
+self.addEventListener("fetch", (event) => {
+  if (isKept(event.request)) event.respondWith(serve(event));
+});
 
 self.addEventListener("push", (event) => {
   if (event.data) event.waitUntil(show(event.data.json() as RoomNotification));

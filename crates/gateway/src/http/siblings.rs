@@ -32,7 +32,7 @@ impl Header {
         self.0
             .get()
             .into_iter()
-            .for_each(|it| _ = response.headers_mut().insert("ledgerpost-siblings", it.clone()));
+            .for_each(|it| _ = response.headers_mut().insert(client::SIBLINGS_HEADER, it.clone()));
     }
 }
 

@@ -19,6 +19,7 @@ mod publish;
 mod revoke;
 mod room;
 mod sibling;
+mod sibling_cache;
 mod statement;
 mod status;
 mod tail;

@@ -49,7 +49,7 @@ impl Target {
             // A config's token is never sent to an address that was not given along with it.
             let token = token.or_else(|| variable("LEDGERPOST_TOKEN"));
             let token = token.context("set LEDGERPOST_TOKEN, or give --token-file")?;
-            return Ok(Endpoint::new(api, &token)?);
+            return super::sibling_cache::endpoint(api, &token);
         }
         let config = Config::load(&self.config_path()?)?;
         let token = token.map_or_else(|| admin_token(&config), Ok)?;

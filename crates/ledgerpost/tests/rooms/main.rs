@@ -5,6 +5,7 @@ mod command_line;
 mod daily;
 mod devices;
 mod extremes;
+mod failover;
 mod faults;
 mod files;
 mod http;

@@ -30,7 +30,7 @@ async fn add(node: &Member, file: &Path) -> Result<String, String> {
     run(node, &["sibling", "add", file.to_str().unwrap(), "--url", &node.api]).await
 }
 
-async fn siblings(settings: &[&str]) -> (Cluster, TempDir, [Member; 3]) {
+pub async fn siblings(settings: &[&str]) -> (Cluster, TempDir, [Member; 3]) {
     let (cluster, dir) = network(settings).await;
     let nodes = SIBLINGS.map(|it| cluster.nodes()[it].clone());
     let file = secret(&nodes[0], dir.path().join("secret")).await;

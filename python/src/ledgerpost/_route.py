@@ -1,0 +1,121 @@
+"""Which of a node's siblings a client uses. It moves only to one that answers while its own does not."""
+
+import os
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, as_completed, wait
+from contextlib import suppress
+from functools import cache
+from typing import NamedTuple, TypeVar
+
+from ._http import Http
+from .errors import Disconnected, Invalid, Overloaded, Unauthorized, Unavailable, Unreachable
+
+T = TypeVar("T")
+
+# While anything waits for the node, it is probed this often, in seconds. The others are probed after its head start.
+PROBE_EVERY, HEAD_START = 1.5, 1.0
+KEYS_KEPT = 10_000
+
+
+class Try(NamedTuple):
+    """The last try with a key that may have taken effect."""
+
+    url: str
+    #: How often the message has moved on from such a try.
+    failovers: int
+    at: float
+
+
+class Route:
+    def __init__(self, url: str, token: str | None, timeout: float, siblings: Iterable[str] = ()) -> None:
+        self._connect = cache(lambda url: Http(url, token, timeout, self._learn))
+        self._first = self.http = self._connect(url)
+        self._others = [self._connect(it) for it in siblings]
+        self._used = {self._first, *self._others}
+        self._lock_of = cache(lambda _pid: threading.Lock())
+        self._reviewed_at = 0.0
+        self._tries: OrderedDict[object, Try | None] = OrderedDict()
+        self.is_closed = False
+
+    @property
+    def siblings(self) -> list[str]:
+        return [it.url for it in dict.fromkeys([self.http, *self._others]) if it is not self._first]
+
+    @property
+    def has_connected(self) -> bool:
+        return any(it.has_connected for it in list(self._used))
+
+    def watch(self, http: Http, work: Callable[[], T]) -> T:
+        """Runs `work`, which waits for `http`, and gives it up once the route has moved on."""
+        if self.is_closed:
+            raise Invalid("the client is closed")
+        try:
+            if not self.siblings:
+                return work()
+            result = _in_background(work)
+            while not wait([result], PROBE_EVERY).done:
+                self._review(http, since=time.monotonic() - PROBE_EVERY / 2)
+                if self.http is not http and not result.done():
+                    raise Disconnected("the node did not answer, and a sibling has taken over")
+            return result.result()
+        except (Disconnected, Overloaded, Unauthorized, Unavailable) as error:
+            self._review(http, since=time.monotonic())
+            # A node that has lost its disk knows no token.
+            if isinstance(error, Unauthorized) and self.http is not http:
+                raise Unreachable("the node does not know the token, and a sibling has taken over") from error
+            raise
+
+    def last_try(self, key: object) -> Try | None:
+        return self._tries.get(key)
+
+    def note_try(self, key: object, last: Try | None) -> None:
+        self._tries[key] = last
+        if len(self._tries) > KEYS_KEPT:
+            self._tries.popitem(last=False)
+
+    def close(self) -> None:
+        self.is_closed = True
+        for http in list(self._used):
+            http.close()
+
+    def _learn(self, http: Http, urls: list[str]) -> None:
+        # A token never goes from TLS to plain text.
+        schemes = ("https://",) if self._first.url.lower().startswith("https:") else ("https://", "http://")
+        if http is self.http:
+            self._others = [self._connect(it) for it in urls if it.startswith(schemes)]
+            self._used.update(self._others)
+
+    def _review(self, http: Http, since: float) -> None:
+        """One that has ended `since` then will do, so that many threads share it."""
+        if self.is_closed or not self.siblings:
+            return
+        with self._lock_of(os.getpid()):
+            if self.http is not http or self._reviewed_at >= since:
+                return
+            probes = {_in_background(http.probe): http}
+            if not any(it.result() for it in wait(probes, HEAD_START).done):
+                others = {self._first, *self._others} - {http}
+                probes |= {_in_background(it.probe): it for it in others}
+            with suppress(TimeoutError):
+                answered = (probes[it] for it in as_completed(probes, PROBE_EVERY + HEAD_START) if it.result())
+                self.http = next(answered, http)
+            if self.http is not http:
+                self._others = [*self._others, http]
+            self._reviewed_at = time.monotonic()
+
+
+def _in_background(work: Callable[[], T]) -> Future[T]:
+    """Unlike an executor's, its thread does not hold up the program's end."""
+    result: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            result.set_result(work())
+        except BaseException as error:  # noqa: BLE001
+            result.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return result

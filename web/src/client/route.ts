@@ -1,0 +1,95 @@
+// Which of a node's siblings is used. A client moves only to one that answers while its own does not.
+
+import { call } from "./http.ts";
+import type { Endpoint } from "./types.ts";
+
+/** While there are siblings, the node is probed this often. */
+const PROBE_EVERY_MS = 1500;
+/** The others are probed once it has failed, or has had this long. */
+const HEAD_START_MS = 1000;
+
+/** Clients that were given the same object move together, and share their probes. */
+const routes = new WeakMap<Endpoint, Route>();
+
+export class Route {
+  private readonly first: string;
+  private url: string;
+  private others: string[];
+  private readonly watchers = new Set<() => void>();
+  private timer?: ReturnType<typeof setInterval>;
+  private reviewing?: Promise<void>;
+
+  private constructor(private readonly given: Endpoint) {
+    this.url = this.first = String(given.url);
+    this.others = given.siblings ?? [];
+  }
+
+  static of(endpoint: Endpoint): Route {
+    if (!routes.has(endpoint)) routes.set(endpoint, new Route(endpoint));
+    return routes.get(endpoint)!;
+  }
+
+  get endpoint(): Endpoint {
+    return { url: this.url, token: this.given.token };
+  }
+
+  private get siblings(): string[] {
+    return [...new Set([this.url, ...this.others])].filter((it) => it !== this.first).sort();
+  }
+
+  /** Takes the siblings that the present node has named. */
+  learn(urls: string[]): void {
+    const before = this.siblings.join();
+    // A token never goes from TLS to plain text.
+    const allowed = /^https:/i.test(this.first) ? /^https:\/\// : /^https?:\/\//;
+    this.others = urls.filter((it) => allowed.test(it));
+    if (this.siblings.join() !== before) this.given.onSiblings?.(this.siblings);
+    this.schedule();
+  }
+
+  /** Calls `onMove` at each move, until the result is called. */
+  watch(onMove: () => void): () => void {
+    this.watchers.add(onMove);
+    this.schedule();
+    return () => {
+      this.watchers.delete(onMove);
+      this.schedule();
+    };
+  }
+
+  /** Settles once some node has answered, or none has in time. */
+  review(): Promise<void> {
+    if (this.siblings.length === 0) return Promise.resolve();
+    return (this.reviewing ??= this.race().finally(() => (this.reviewing = undefined)));
+  }
+
+  private schedule(): void {
+    if (this.watchers.size > 0 && this.siblings.length > 0) {
+      this.timer ??= setInterval(() => void this.review(), PROBE_EVERY_MS);
+    } else {
+      clearInterval(this.timer);
+      this.timer = undefined;
+    }
+  }
+
+  private async race(): Promise<void> {
+    const [from, losers] = [this.url, new AbortController()];
+    const probe = (url: string, signal?: AbortSignal) =>
+      call({ url, token: this.given.token }, "siblings", undefined, {}, signal).then(() => url);
+    const patience = setTimeout(() => losers.abort(), PROBE_EVERY_MS + 2 * HEAD_START_MS);
+    let headStart: ReturnType<typeof setTimeout> | undefined;
+    const own = probe(from, losers.signal);
+    const isLate = new Promise((resolve) => {
+      headStart = setTimeout(resolve, HEAD_START_MS);
+      own.catch(resolve);
+    });
+    const others = [this.first, ...this.siblings].filter((it) => it !== from);
+    const rest = isLate.then(() => Promise.any(others.map((it) => probe(it, losers.signal))));
+    this.url = await Promise.any([own, rest]).catch(() => from);
+    [patience, headStart].forEach(clearTimeout);
+    losers.abort();
+    if (this.url === from) return;
+    this.others = [...this.others, from];
+    this.watchers.forEach((onMove) => onMove());
+  }
+}
