@@ -13,4 +13,17 @@ the reader goes on. An unsure first page sets it to about when its oldest messag
 
 **Tests.** The first three in `chapters/outages.rs`. **Cost.** A cursor with chapters is up to 11 characters longer.
 
-**What is left.** A reader that passes over 256 chapters while the contents are unsure begins again, and gets repeats. The cursor of a partial page may not lead back to a chapter that a liar hid from it, if the node's clock is behind too.
+**What is left.** A reader that passes over 256 chapters while the contents are unsure begins again, and gets repeats.
+
+## Which clock dates the page
+
+The page's oldest message was dated by the node's own clock: so long ago, by the keepers' clock. One that was behind claimed too much, and so would any after a step of the arrival clock. The cursor then skipped a chapter that a liar had hidden.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| claim nothing | A cursor must then name every chapter, and past 256 it begins again. |
+| claim by key, in a new field | Exact, but nodes of 0.4.0 refuse the cursor. |
+| the earliest arrival that the keepers name | It covers a part's whole sample, which at the home can be weeks old. |
+| **no more than the terms of every earlier chapter allow** | Chosen. Each stores how its planner's clock stood to the arrival clock, and a false one can only lower the claim. |
+
+It now takes two wrong clocks beside the liar and two dead keepers: the reader's, and that of whoever planned every earlier chapter that it knows.

@@ -10,7 +10,7 @@ use super::read_position::unread;
 use crate::api::Page;
 use crate::wire::arrival::{Came, DATE_SPREAD};
 use crate::wire::chapter::{
-    LONGEST_LEASE, MARGIN, Pace, Pointer, SMALL_STEP, Terms, longest_lease, span,
+    LONGEST_LEASE, MARGIN, Pace, Pointer, SMALL_STEP, Terms, grace, longest_lease, span,
 };
 use crate::wire::cursor::{Cursor, Reach};
 use crate::wire::frame::Finding;
@@ -149,6 +149,16 @@ impl Book {
     /// A time that the home's arrival clock has surely reached.
     pub fn passed(&self) -> Stamp {
         self.passed.max(self.read_at)
+    }
+
+    /// The least that the arrival clock showed at `sent_at`, by the terms of any chapter that had begun. Each
+    /// ties its planner's wall clock to that one, which can only have stepped forwards since. Zero without any.
+    pub fn clock_at(&self, sent_at: Stamp) -> Stamp {
+        let begun = self.chapters().map(|it| it.terms).filter(|it| it.from <= sent_at);
+        let by = |Terms { from, until, closes, .. }| {
+            closes + (sent_at - from) - (until - from) - grace(until - from)
+        };
+        begun.map(by).min().unwrap_or_default()
     }
 
     /// A guess at the arrival clock.
@@ -385,6 +395,21 @@ mod tests {
     use super::*;
 
     const DAY: Duration = Duration::from_secs(24 * 3600);
+
+    #[test]
+    fn a_time_is_dated_by_the_chapters_before_it_and_not_by_a_later_step_of_the_clock() {
+        let (day, mut book) =
+            (|count| Stamp(0) + count * DAY, Book::new(Instant(0), TopicId([1; 16])));
+        for (from, stepped) in [(10, 100), (20, 101), (30, 105)] {
+            let closes = day(from + 1 + stepped) + grace(DAY);
+            let terms = Terms { from: day(from), until: day(from + 1), closes, salt: 0 };
+            book.add(
+                Key::first_at(terms.from),
+                &codec::encode(&Pointer { terms, closed: Stamp(0) }),
+            );
+        }
+        assert_eq!([9, 15, 35].map(|it| book.clock_at(day(it))), [0, 115, 135].map(day));
+    }
 
     #[test]
     fn a_chapter_from_clocks_that_were_weeks_behind_is_kept_for_a_retention() {

@@ -42,6 +42,7 @@ use crate::client::{Outset, Unplaced};
 use crate::keeper::Alarm;
 use crate::order::Senders;
 use crate::streams::{Archivist, Handover};
+use crate::wire::chapter::{Leases, Terms};
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Finding, Question};
 
@@ -80,6 +81,12 @@ pub struct Chapters {
 enum Reader {
     User(Call),
     Stream(Call),
+}
+
+impl Leases for Chapters {
+    fn terms(&self, record: &Record) -> Option<Terms> {
+        Some(self.books.get(&record.out_of_chapter()?.topic())?.get(record.topic())?.terms)
+    }
 }
 
 impl Chapters {

@@ -506,7 +506,10 @@ impl Spanning {
         match (self.request.wall, oldest) {
             _ if self.is_complete() => Stamp(0),
             (None, _) if !self.is_onward() => book.passed(),
-            (Some(wall), Some(oldest)) => book.passed() - (wall - oldest.sent_at),
+            (Some(wall), Some(oldest)) => {
+                let by_our_clock = book.passed() - (wall - oldest.sent_at);
+                by_our_clock.min(book.clock_at(oldest.sent_at))
+            }
             _ => Stamp(0),
         }
     }

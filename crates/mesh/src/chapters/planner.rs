@@ -11,7 +11,7 @@ use membership::Directory;
 use super::book::{Book, MAX_CHAPTERS};
 use super::calls::{Calls, Purpose};
 use crate::keeper::Alarm;
-use crate::wire::chapter::{GRACE, Load, Pointer, Terms};
+use crate::wire::chapter::{Load, Pointer, Terms, grace};
 use crate::wire::frame::{Finding, Found, Question};
 
 /// Places that are weighed for each chapter.
@@ -251,7 +251,8 @@ impl Planner {
         let lease = need.time_for(need.limit).min(TRUST * need.took).max(SHORTEST) * 3 / 2;
         let from = need.from.max(now.wall + HASTE);
         let until = (from + lease).min(now.wall + book.longest_lease() * 7 / 8);
-        let closes = book.clock(now.instant) + (until - now.wall) + GRACE + (until - from) / 16;
+        let ends = book.clock(now.instant) + (until - now.wall);
+        let closes = ends + grace(until - from);
 
         let group = |id: TopicId| desk.directory.group(id.prefix()).span;
         let mut spans: Vec<_> = current.into_iter().chain([topic]).map(group).collect();

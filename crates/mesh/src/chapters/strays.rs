@@ -1,7 +1,7 @@
 //! Failed publishes that may have left a copy in a chapter.
 //!
 //! History shows such a copy, but streams and cursors leave a chapter once it has closed. So a node
-//! looks for each of its own, and a keeper for each that has reached it too late, since the origin
+//! looks for each of its own, and a keeper for each that spreads to it after that, since the origin
 //! may be dead. Unless readers must have met it there, it is carried to the home. Each is noted on
 //! the node's disk, for a restart.
 
@@ -10,6 +10,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{Bucket, COPIES, GROUP, Instant, Key, Map, NodeId, Now, Record, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
+use store::Append;
 
 use super::book::{Book, arrival, is_timely};
 use super::calls::{Action, Calls, Purpose};
@@ -17,7 +18,7 @@ use super::{Chapters, Context};
 use crate::api::{Call, MAX_AHEAD, MAX_BEHIND};
 use crate::wire::arrival::Came;
 use crate::wire::bundle::Bundle;
-use crate::wire::chapter::{GRACE, MARGIN};
+use crate::wire::chapter::is_prompt;
 use crate::wire::frame::{Finding, Question};
 
 /// Any more are not looked for. Those that a keeper finds may take half.
@@ -41,6 +42,8 @@ pub struct Strays {
     carried: Bucket,
     /// The keys of notes that are to be taken off the disk.
     stale: Vec<Vec<u8>>,
+    /// Since the last tick, for [a publish that was refused](Chapters::handle_lack_of_terms).
+    has_looked_up: bool,
 }
 
 /// Where a publish was sent.
@@ -87,10 +90,14 @@ impl Stray {
         [self.target.chapter.0, self.record.id().0].concat()
     }
 
+    fn note(&self) -> (Vec<u8>, Vec<u8>) {
+        (self.key(), codec::encode(&(&self.record, &self.target)))
+    }
+
     fn save(&mut self, calls: &mut Calls) {
         self.note = Note::Saved;
-        let value = codec::encode(&(&self.record, &self.target));
-        calls.push(Action::SaveStray(self.key(), Some(value)));
+        let (key, value) = self.note();
+        calls.push(Action::SaveStray(key, Some(value)));
     }
 
     fn topic_to_look_up(&self) -> Option<TopicId> {
@@ -102,32 +109,44 @@ impl Chapters {
     /// Goes on with the values of an earlier run's [`Action::SaveStray`]s.
     pub fn with_strays(mut self, now: Instant, saved: impl Iterator<Item = Vec<u8>>) -> Self {
         let notes = saved.flat_map(|it| codec::decode::<(Record, Target)>(&it));
-        notes.for_each(|(record, target)| {
-            _ = self.writes.strays.adopt(&record, target, now, Note::Saved)
-        });
+        notes.for_each(|(record, target)| _ = self.writes.strays.adopt(&record, target, now));
         self
     }
 
-    /// This keeper is about to write a record. Its note must not come later, or a crash could part the two.
-    pub fn handle_append(&mut self, now: Now, record: &Record, arrived: Stamp) {
+    /// This keeper is about to write a record, and may know when its chapter `closes`. Returns the key and
+    /// value of a note that must be saved first.
+    pub fn handle_append(
+        &mut self,
+        now: Now,
+        &Append { ref record, arrived, .. }: &Append,
+        closes: Option<Stamp>,
+    ) -> Option<(Vec<u8>, Vec<u8>)> {
         let (chapter, came, strays) = (record.topic(), Came::of(arrived), &mut self.writes.strays);
-        // A copy is dated back if it was acknowledged. And a chapter outlasts its range.
-        let is_prompt = came == Came::Published && now.wall - record.sent_at() < GRACE - MARGIN;
         let has_room = 2 * strays.all.len() < MAX_STRAYS && 2 * strays.bytes < MAX_BYTES;
-        if !chapter.is_chapter() || came == Came::Backdated || is_prompt || !has_room {
-            return;
+        // A copy is dated back if it was acknowledged.
+        if !chapter.is_chapter() || came == Came::Backdated || !has_room {
+            return None;
         }
-        let Some(record) = record.out_of_chapter() else { return };
-        let known = self.books.get(&record.topic()).and_then(|book| book.closes(chapter));
-        let closes = match known {
-            _ if record.sent_at() > now.wall + MAX_AHEAD => return,
-            Some(closes) if is_timely(arrived, closes) => return,
+        let record = record.out_of_chapter()?;
+        let closes = match closes.or_else(|| self.books.get(&record.topic())?.closes(chapter)) {
+            _ if record.sent_at() > now.wall + MAX_AHEAD => return None,
+            Some(closes) if is_timely(arrived, closes) => return None,
             Some(closes) => Closing::At(closes),
+            None if came == Came::Published && is_prompt(&record, now.wall) => return None,
             None => Closing::Unknown { arrived },
         };
         let target = Target { chapter, closes, keepers: ArrayVec::new() };
-        let call = strays.adopt(&record, target, now.instant, Note::Due);
-        strays.all[&call].save(&mut self.calls);
+        let call = strays.adopt(&record, target, now.instant);
+        Some(strays.all[&call].note())
+    }
+
+    /// This keeper cannot tell whether a chapter of `topic` is open. Anybody can bring that about, so it
+    /// reads one topic's contents in a tick.
+    pub fn handle_lack_of_terms(&mut self, now: Instant, topic: TopicId) {
+        if !std::mem::replace(&mut self.writes.strays.has_looked_up, true) {
+            self.book(now, topic);
+            self.update(now, Call::NOBODY, topic);
+        }
     }
 
     pub(super) fn seek_strays(&mut self, now: Instant, me: NodeId) {
@@ -154,10 +173,11 @@ impl Strays {
         }
     }
 
-    fn adopt(&mut self, record: &Record, target: Target, now: Instant, note: Note) -> Call {
+    /// Adds one that has its note.
+    fn adopt(&mut self, record: &Record, target: Target, now: Instant) -> Call {
         self.found += 1;
         let call = Call { number: Call::INNER + self.found, ..Call::NOBODY };
-        self.add((call, record), target, now, note);
+        self.add((call, record), target, now, Note::Saved);
         call
     }
 
@@ -180,6 +200,7 @@ impl Strays {
 
     /// Returns a topic whose contents it needs. That is answered by [`Self::on_updated`].
     fn tick(&mut self, now: Instant, me: NodeId, calls: &mut Calls) -> Option<TopicId> {
+        self.has_looked_up = false;
         self.all.shrink_to(2 * self.all.len());
         for key in std::mem::take(&mut self.stale) {
             calls.push(Action::SaveStray(key, None));

@@ -152,6 +152,12 @@ impl Errand {
         {
             bundle.mark_untimely();
         }
+        if let Work::Store(bundle) = &mut self.task.work
+            && self.quorum.view().is_none()
+            && let Some(terms) = bundle.iter().find_map(|it| cx.leases.terms(it))
+        {
+            bundle.set_terms(terms);
+        }
         let (now, Task { work, whom, .. }) = (cx.net.now, &self.task);
         if cx.net.ledger.allowances().is_spent(now) {
             return Next::End(Err(Refusal::OwnBudget));

@@ -35,6 +35,7 @@ use crate::machine::{LinkId, Sealed};
 use crate::order::Senders;
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::{Bundle, Filling};
+use crate::wire::chapter::Leases;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Read, Work};
 use crate::wire::proof::KeyCache;
@@ -53,6 +54,7 @@ pub struct Context<'a> {
     pub identity: &'a Identity,
     pub keys: &'a mut KeyCache,
     pub senders: &'a Senders,
+    pub leases: &'a dyn Leases,
 }
 
 impl Context<'_> {

@@ -23,8 +23,9 @@ impl Core {
         let informed = self.is_informed();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
-        let (id, wall, senders) = (*id, now.wall, self.chapters.senders());
-        let cx = Context { id, wall, informed, net, transfer, identity, keys, senders };
+        let (id, wall, leases) = (*id, now.wall, &self.chapters);
+        let senders = self.chapters.senders();
+        let cx = Context { id, wall, informed, net, transfer, identity, keys, senders, leases };
         (&mut self.client, cx, (&self.streams, &self.chapters))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use base::NodeId;
-use store::DiskFault;
+use store::{Append, DiskFault};
 
 use crate::api::{Call, Reply};
 use crate::core::Core;
@@ -43,6 +43,8 @@ pub struct Saving {
     stall: Stall,
     /// Each with how many of those saves it waits for.
     revocations: Vec<(Call, usize)>,
+    /// The appends that wait, and for how many.
+    appends: (Vec<Append>, usize),
 }
 
 /// Whether the directory among these `saved` values is that of another network.
@@ -84,6 +86,26 @@ impl Core {
         self.out.push(Output::Save { key: [&[shelf as u8], key].concat(), value });
     }
 
+    /// Appends a record once its `note` as a stray is on disk, or a crash could leave it without one.
+    /// Later appends keep their order behind it.
+    pub(super) fn append_after(&mut self, note: Option<(Vec<u8>, Vec<u8>)>, append: Append) {
+        if let Some((key, value)) = note {
+            self.save(Shelf::Strays, &key, Some(value));
+            self.saving.appends.1 = self.saving.shelves.len();
+        }
+        self.saving.appends.0.push(append);
+        self.release_appends(0);
+    }
+
+    /// A disk that takes no saves holds none back.
+    fn release_appends(&mut self, saved: usize) {
+        let (appends, awaited) = &mut self.saving.appends;
+        *awaited = if self.save_fault.is_some() { 0 } else { awaited.saturating_sub(saved) };
+        if *awaited == 0 {
+            self.out.extend(appends.drain(..).map(Output::Append));
+        }
+    }
+
     pub(super) fn confirm_once_saved(&mut self, revocation: Call) {
         self.saving.revocations.push((revocation, self.saving.shelves.len()));
         self.answer_revocations(0);
@@ -109,11 +131,13 @@ impl Core {
             self.on_save_fault(is_stalled.then_some(DiskFault::Hung));
         }
         self.answer_revocations(0);
+        self.release_appends(0);
     }
 
     pub(super) fn on_saved(&mut self, count: usize) {
         self.saving.stall.on_progress();
         self.answer_revocations(count);
+        self.release_appends(count);
         for _ in 0..count {
             let Some(shelf) = self.saving.shelves.pop_front() else { return };
             match shelf {

@@ -9,6 +9,7 @@ mod audit;
 pub mod auditor;
 mod backlog;
 mod carried;
+mod closings;
 mod floors;
 mod inspection;
 mod legibility;
@@ -31,6 +32,7 @@ use replica::{Access, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expired, Expiry, Query, StoreError, Synced};
 
 use self::answer::Answering;
+use self::closings::Closings;
 use self::floors::Floors;
 use self::inspection::Inspections;
 use self::legibility::Legibility;
@@ -78,6 +80,8 @@ pub enum Action {
     },
     /// A topic should go on in a new chapter.
     Alarm(Alarm),
+    /// A publish was refused, since nobody has said when its chapter of this topic closes.
+    LacksTerms(TopicId),
     /// [`Keeper::has_chapters`] has become true of some topic.
     FirstPointer,
     /// The answer to [`Keeper::query`].
@@ -119,6 +123,7 @@ pub struct Keeper {
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
+    closings: Closings,
     /// The messages that it has taken from chapters while it was full.
     carried: base::Bucket,
     /// How the bundle that is now finishing has fared so far.
@@ -194,6 +199,7 @@ impl Keeper {
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
+            closings: Closings::default(),
             carried: base::Bucket::default(),
             so_far: Ok(()),
             copied: 0,

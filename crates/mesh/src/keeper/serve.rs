@@ -17,6 +17,7 @@ use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service, Wrote};
 use crate::wire::bundle::Bundle;
+use crate::wire::chapter::Terms;
 use crate::wire::frame::{Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
 
@@ -33,6 +34,8 @@ pub trait Host {
     fn lane(&self, topic: TopicId) -> Lane;
     fn is_store(&self, node: &NodeId) -> bool;
     fn is_keeper(&self, node: &NodeId, topic: TopicId) -> bool;
+    /// Those of the chapter that `record` is in, if this node has read them.
+    fn terms(&self, record: &Record) -> Option<Terms>;
 }
 
 /// A leg whose lock we could open.
@@ -110,6 +113,9 @@ impl Keeper {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
             if !is_timely(record.sent_at(), now.wall) {
                 return self.look_for_untimely(now, host, duty, bundle);
+            }
+            if record.topic().is_chapter() {
+                self.admit_to_chapter(now, host, (bundle, record))?;
             }
             if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {
                 self.weigh(now, record, true);

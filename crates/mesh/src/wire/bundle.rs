@@ -10,6 +10,8 @@ use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::chapter::Terms;
+
 /// Each record is billed as whole blocks of this size, so sharing a request changes no price.
 const BLOCK: usize = 1024;
 /// An origin fills a bundle up to this many blocks, unless one record is longer.
@@ -20,9 +22,18 @@ const MAX_BLOCKS: usize = 32;
 pub struct Bundle {
     records: Arc<[Record]>,
     carrier: Option<Arc<NodeId>>,
-    /// The fields after those of release 0.3.0. The first is the [date](Self::date), as an `Option`,
-    /// and the second whether it [is untimely](Self::is_untimely).
+    /// The fields after those of release 0.3.0. They begin with [`Later`].
     pub(crate) rest: Rest,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Later {
+    #[serde(default)]
+    date: Option<Stamp>,
+    #[serde(default)]
+    is_untimely: bool,
+    #[serde(default)]
+    terms: Option<Terms>,
 }
 
 impl Bundle {
@@ -33,22 +44,42 @@ impl Bundle {
 
     /// The same for one from a stopped store's disk, where it had this `date`.
     pub fn imported(record: Record, carrier: NodeId, date: Stamp) -> Self {
-        let rest = codec::decode(&codec::encode(&Some(date))).expect("a date is short");
-        Self { rest, ..Self::carried(record, carrier) }
+        let mut bundle = Self::carried(record, carrier);
+        bundle.change(|it| it.date = Some(date));
+        bundle
     }
 
     /// The time that its expiry is to count from, if that is not the present.
     pub fn date(&self) -> Option<Stamp> {
-        self.carrier.as_ref().and_then(|_| codec::decode_prefix(self.rest.bytes()).ok()?.0)
+        self.carrier.as_ref().and_then(|_| self.later().date)
     }
 
     pub fn mark_untimely(&mut self) {
-        self.rest = codec::decode(&codec::encode(&(self.date(), true))).expect("a date is short");
+        self.change(|it| it.is_untimely = true);
     }
 
     /// Whether it is a retry, whose time is far from its origin's clock by now.
     pub fn is_untimely(&self) -> bool {
-        codec::decode_prefix::<(Option<Stamp>, bool)>(self.rest.bytes()).is_ok_and(|it| it.0.1)
+        self.later().is_untimely
+    }
+
+    /// What its sender says are those of its chapter. A [`Filling`] takes records of only one.
+    pub(crate) fn terms(&self) -> Option<Terms> {
+        self.later().terms
+    }
+
+    pub(crate) fn set_terms(&mut self, terms: Terms) {
+        self.change(|it| it.terms = Some(terms));
+    }
+
+    fn later(&self) -> Later {
+        codec::extensible::decode(self.rest.bytes()).unwrap_or_default()
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut Later)) {
+        let mut later = self.later();
+        change(&mut later);
+        self.rest = codec::decode(&codec::encode(&later)).expect("these fields are short");
     }
 
     /// Puts the same messages in other envelopes of the same length, where `with` has one.
@@ -130,7 +161,12 @@ impl Filling {
     /// Gives `record` back if it does not fit, or would take the bill past `billed_bytes`.
     pub fn add(&mut self, record: Record, billed_bytes: usize) -> Result<(), Record> {
         let most = MAX_BLOCKS.min(billed_bytes / BLOCK);
-        if self.blocks + blocks(&record) > most || record.origin() != self.records[0].origin() {
+        let is_of_another_chapter =
+            |it: &Record| it.topic().is_chapter() && it.topic() != record.topic();
+        if self.blocks + blocks(&record) > most
+            || record.origin() != self.records[0].origin()
+            || record.topic().is_chapter() && self.records.iter().any(is_of_another_chapter)
+        {
             return Err(record);
         }
         self.blocks += blocks(&record);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{GROUP, Key, NodeId, Stamp, TopicId, codec};
+use base::{GROUP, Key, NodeId, Record, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub const MAX_NAMED: usize = 256;
 pub const LONGEST_LEASE: Duration = Duration::from_secs(365 * 24 * 3600);
 /// An arrival counts as in time only by this much, since a proof's date is rounded down.
 pub const MARGIN: Duration = Duration::from_secs(2);
-/// A chapter closes this long after its range ends, and a sixteenth of its lease for slow clocks.
+/// The least [`grace`].
 pub const GRACE: Duration = MARGIN.saturating_add(Duration::from_secs(2));
 /// Keepers' clocks keep in time with each other by steps far smaller than this.
 pub const SMALL_STEP: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ pub struct Terms {
     /// It takes messages that are sent from this time, and before `until`.
     pub from: Stamp,
     pub until: Stamp,
-    /// A message that reaches its keepers later, by the arrival clock, is not acknowledged there.
+    /// Its keepers take no publish that comes later, by the arrival clock.
     pub closes: Stamp,
     /// Chooses the place.
     pub salt: u32,
@@ -56,12 +56,28 @@ impl Terms {
     }
 }
 
+/// Whether a record is so young that any chapter whose range includes it is still open, if clocks are right.
+pub fn is_prompt(record: &Record, wall: Stamp) -> bool {
+    wall - record.sent_at() < GRACE - MARGIN
+}
+
+/// Knows some topics' chapters.
+pub trait Leases {
+    /// Those of the chapter that `record` is in.
+    fn terms(&self, record: &Record) -> Option<Terms>;
+}
+
 /// The payload of a message in a topic's contents.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pointer {
     pub terms: Terms,
     /// Its author has seen every chapter close that was to by this time.
     pub closed: Stamp,
+}
+
+/// How long after a `range` its chapter closes. Some of that is for slow clocks.
+pub fn grace(range: Duration) -> Duration {
+    GRACE + range / 16
 }
 
 /// How much longer than a message a pointer is kept.

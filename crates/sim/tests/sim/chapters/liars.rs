@@ -157,9 +157,7 @@ fn leads_to_a_hidden_chapter(reader_ahead_ms: i64) -> bool {
     read_on(&mut world, reader, &mut { page.newer }).0.contains(&hidden.id())
 }
 
-/// The node's own clock says how long ago the page began.
 #[test]
-#[should_panic(expected = "the cursor skips it")]
 fn the_cursor_of_a_partial_page_leads_to_a_hidden_chapter_though_its_nodes_clock_is_behind() {
     assert!(leads_to_a_hidden_chapter(0));
     assert!(leads_to_a_hidden_chapter(-100_000), "the cursor skips it");

@@ -1,12 +1,14 @@
-//! A chapter's keepers take home what reaches them too late, when its origin does not.
+//! A chapter's keepers refuse what comes too late. They take home what spreads too late, when its origin does not.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use base::{MessageId, Now, Set, TopicId, codec};
+use base::{MessageId, Now, Refusal, Set, TopicId, codec};
 use checker::adversary::{Filter, Pass, filter};
-use mesh::{Call, Command, Core, Cursor, Input, Output, Reply, Start};
-use sim::{Blocks, Node, Settings, World};
+use mesh::frame::{Request, Work};
+use mesh::{Call, Command, Core, Cursor, Frame, Input, Output, Reply, Start};
+use sim::{Blocks, Cut, Node, Role, Settings, World};
 use store::{Answer, Query};
 
 use crate::chapters::liars::keepers;
@@ -54,18 +56,58 @@ impl Closed {
         (Self { busy, chapter: id(salt), opened, stream, cursor }, outcome)
     }
 
-    /// Three keepers store each, and its origin does no more about it.
-    fn write_late(&mut self, writer: Node, count: u8, bytes: usize) -> Vec<MessageId> {
+    /// While it is open, one keeper is cut off with a writer, takes so many of its publishes, and outlives it.
+    fn beside_lone_copies(
+        settings: Settings,
+        count: u8,
+        bytes: usize,
+    ) -> (Self, (Vec<MessageId>, Cut)) {
+        Self::after(settings, |world, chapter| {
+            let lone = world.setup(Node(0)).directory.group(chapter.prefix()).keepers[0];
+            let (lone, writer) = (world.node(lone).unwrap(), world.relays()[1]);
+            let cut = world.partition(&[lone, writer], Blocks::Both);
+            let write = |number| {
+                let record = world.seal(writer, world.now(), &topic(0), &vec![number; bytes]);
+                world.command(writer, Command::Publish(record.in_chapter(chapter)));
+                record.id()
+            };
+            let failed = (0..count).map(write).collect();
+            world.run_for(4 * SECOND);
+            world.kill(writer);
+            (failed, cut)
+        })
+    }
+
+    /// Heals the `cut`, and runs until a keeper has been asked to save a note.
+    fn spread(&mut self, cut: Cut, noted: &AtomicBool) {
+        let world = &mut self.busy.world;
+        world.heal(cut);
+        let end = world.now() + 30 * SECOND;
+        while !noted.load(Relaxed) {
+            assert!(world.now() < end, "no keeper notes it");
+            world.run_for(SECOND / 100);
+        }
+    }
+
+    fn restart_stores(&mut self, build: &sim::Build) {
+        let world = &mut self.busy.world;
+        world.stores().into_iter().for_each(|store| world.kill(store));
+        for store in world.stores() {
+            world.set_build(store, build.clone());
+            world.start(store);
+        }
+    }
+
+    /// Its origin does no more about each, whatever the keepers say.
+    fn write_late(&mut self, writer: Node, count: u8) -> Vec<MessageId> {
         let world = &mut self.busy.world;
         let write = |number| {
-            let record = world.seal(writer, self.opened, &topic(0), &vec![number; bytes]);
+            let record = world.seal(writer, self.opened, &topic(0), &[number; 60_000]);
             let call = world.command(writer, Command::Publish(record.in_chapter(self.chapter)));
-            assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+            assert!(matches!(world.wait(call), Reply::Published(Err(Refusal::Full))));
             record.id()
         };
-        let late = (0..count).map(write).collect();
-        world.kill(writer);
-        late
+        (0..count).map(write).collect()
     }
 
     /// How many of these the stream, the cursor and history have.
@@ -78,21 +120,45 @@ impl Closed {
     }
 }
 
+/// The last relay has never heard of the chapter, and so sends no terms, like one of release 0.4.0.
 #[test]
-fn a_publish_that_was_too_late_for_its_chapter_reaches_readers_though_its_node_is_dead() {
-    let mut closed = Closed::new(small_chapters(45));
-    let late = closed.write_late(closed.busy.world.relays()[1], 3, 100);
-    assert_eq!(closed.count(&late), [3; 3]);
+fn a_closed_chapter_takes_no_publish_whether_or_not_its_terms_are_known() {
+    for (is_new, has_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut closed = Closed::new(small_chapters(45));
+        let world = &mut closed.busy.world;
+        let writer = if is_new { world.add(Role::Relay) } else { world.relays()[0] };
+        is_new.then(|| world.start(writer));
+        has_restarted.then(|| closed.restart_stores(&sim::honest()));
+        closed.busy.run_for(15 * SECOND);
+        let late = closed.write_late(writer, 20);
+        assert_eq!(closed.count(&late), [0; 3]);
+    }
 }
 
 #[test]
-fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_stores_crash_just_after_it_came() {
-    let mut closed = Closed::new(small_chapters(45));
-    let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
-    let world = &mut closed.busy.world;
+fn an_open_chapter_takes_an_old_message_without_terms_though_its_keepers_have_restarted() {
+    let mut world = World::running(Settings { stores: 30, ..small_chapters(45) });
+    let (author, writer) = (keepers(&world)[0], world.relays()[0]);
+    let (sent, now) = (world.now(), world.wall(author, world.now()));
+    let terms = (now, now + 600 * SECOND, now + 700 * SECOND, 0);
+    point(&mut world, author, terms);
     world.stores().into_iter().for_each(|store| world.kill(store));
     world.stores().into_iter().for_each(|store| world.start(store));
-    assert_eq!(closed.count(&late), [1; 3]);
+    world.run_for(15 * SECOND);
+    let record = world.seal(writer, sent, &topic(0), b"slow");
+    let chapter = topic(0).id().chapter(&codec::encode(&terms));
+    let (began, call) =
+        (world.now(), world.command(writer, Command::Publish(record.in_chapter(chapter))));
+    assert!(
+        matches!(world.wait(call), Reply::Published(Ok(_))) && world.now() - began < 2 * SECOND
+    );
+}
+
+#[test]
+fn a_failed_publish_that_spreads_in_a_closed_chapter_reaches_readers_though_its_node_is_dead() {
+    let (mut closed, (failed, cut)) = Closed::beside_lone_copies(small_chapters(45), 3, 100);
+    closed.busy.world.heal(cut);
+    assert_eq!(closed.count(&failed), [3; 3]);
 }
 
 /// The store passes it off as one that it has found at the home of an imported disk.
@@ -113,43 +179,69 @@ fn a_store_that_carries_a_timely_message_home_makes_no_cursor_repeat_it() {
     assert_eq!(closed.count(&[record.id()])[1], 0, "the cursor repeats it");
 }
 
-/// Once it is set, no save reaches the disk before the crash.
-struct Unsaved(Arc<AtomicBool>);
+/// Says when a stray is noted. It carries none home, and may let no save reach the disk from then on.
+struct Noting {
+    noted: Arc<AtomicBool>,
+    hangs: bool,
+    is_hung: bool,
+}
 
-impl Filter for Unsaved {
+impl Filter for Noting {
     fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
-        if !(matches!(output, Output::Save { .. }) && self.0.load(Relaxed)) {
+        match &output {
+            Output::Save { key, value: Some(_) } if key[0] == b'f' => {
+                self.noted.store(true, Relaxed);
+                self.is_hung = self.hangs;
+            }
+            Output::Append(append) if append.record.topic().is_chapter() => {
+                assert!(!self.is_hung, "a stray is stored before its note")
+            }
+            Output::Send {
+                frame: Frame::Request(Request { work: Work::Store(it), .. }), ..
+            } if it.is_carried() => {
+                return;
+            }
+            _ => {}
+        }
+        if !(self.is_hung && matches!(output, Output::Save { .. })) {
             pass.outward(output);
         }
     }
 }
 
-#[test]
-#[should_panic(expected = "only history has it")]
-fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_crash_before_they_have_noted_it() {
-    let (mut closed, is_late) = (Closed::new(small_chapters(45)), Arc::<AtomicBool>::default());
-    let restart = |world: &mut World, build: sim::Build| {
-        world.stores().into_iter().for_each(|store| world.kill(store));
-        for store in world.stores() {
-            world.set_build(store, build.clone());
-            world.start(store);
-        }
-    };
-    let shared = is_late.clone();
-    let build = move |it, now| filter(Box::new(Core::new(it, now)), Unsaved(shared.clone()));
-    restart(&mut closed.busy.world, Arc::new(build));
+fn count_after_all_crash_as_it_spreads(hangs: bool, after: Duration) -> [usize; 3] {
+    let (mut closed, (failed, cut)) = Closed::beside_lone_copies(small_chapters(45), 1, 100);
+    let noted = Arc::<AtomicBool>::default();
+    let shared = noted.clone();
+    let noting = move || Noting { noted: shared.clone(), hangs, is_hung: false };
+    let build: sim::Build = Arc::new(move |it, now| filter(Box::new(Core::new(it, now)), noting()));
+    closed.restart_stores(&build);
     closed.busy.run_for(60 * SECOND);
-    is_late.store(true, Relaxed);
-    let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
-    restart(&mut closed.busy.world, sim::honest());
-    assert_eq!(closed.count(&late), [1; 3], "only history has it");
+    closed.spread(cut, &noted);
+    closed.busy.run_for(after);
+    closed.restart_stores(&sim::honest());
+    closed.count(&failed)
+}
+
+#[test]
+fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_stores_crash_just_after_it_came() {
+    for after in [SECOND / 10, 20 * SECOND] {
+        assert_eq!(count_after_all_crash_as_it_spreads(false, after), [1; 3]);
+    }
+}
+
+#[test]
+fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_crash_before_they_have_noted_it() {
+    for after in [SECOND / 10, 8 * SECOND] {
+        assert_eq!(count_after_all_crash_as_it_spreads(true, after), [1; 3], "only history has it");
+    }
 }
 
 #[test]
 fn a_publish_too_late_for_its_chapter_reaches_readers_though_the_home_is_full() {
     let mut settings = Settings { largest_chapter: u64::MAX, ..small_chapters(46) };
     (settings.log.max_bytes, settings.ledger.allowances) = (600_000, false);
-    let mut closed = Closed::new(settings);
+    let (mut closed, (failed, cut)) = Closed::beside_lone_copies(settings, 1, 1000);
     // A clock that fits no chapter fills the home.
     let (slow, busy) = (closed.busy.world.relays()[2], &mut closed.busy);
     busy.world.set_clock(slow, -600_000);
@@ -161,46 +253,27 @@ fn a_publish_too_late_for_its_chapter_reaches_readers_though_the_home_is_full() 
             busy.run_for(SECOND);
         }
     }
-    let late = closed.write_late(closed.busy.world.relays()[1], 1, 1000);
-    assert_eq!(closed.count(&late), [1; 3]);
+    closed.busy.world.heal(cut);
+    assert_eq!(closed.count(&failed), [1; 3]);
 }
 
-#[test]
-fn a_publish_too_late_for_its_chapter_reaches_readers_though_it_is_a_day_old_by_then() {
-    let mut closed = Closed::new(small_chapters(45));
-    let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
-    let world = &mut closed.busy.world;
-    world.nodes().for_each(|node| world.set_clock(node, 25 * 3600 * 1000));
-    assert_eq!(closed.count(&late), [1; 3], "only history has it");
-}
-
-/// Its one keeper takes it in time by its own clock, and so makes no note.
 #[test]
 fn a_publish_that_leaves_its_only_keeper_a_day_after_its_chapter_closed_reaches_readers() {
-    let mut closed = Closed::new(small_chapters(45));
-    let (world, chapter) = (&mut closed.busy.world, closed.chapter);
-    let lone = world.setup(Node(0)).directory.group(chapter.prefix()).keepers[0];
-    let (lone, writer) = (world.node(lone).unwrap(), world.relays()[1]);
-    let record = world.seal(writer, closed.opened, &topic(0), b"late");
-    let cut = world.partition(&[lone, writer], Blocks::Both);
-    world.set_clock(lone, -((world.now() - closed.opened).as_millis() as i64));
-    let call = world.command(writer, Command::Publish(record.in_chapter(chapter)));
-    assert!(matches!(world.wait(call), Reply::Published(Err(_))));
-    world.kill(writer);
-    world.run_for(30 * SECOND);
+    let (mut closed, (failed, cut)) = Closed::beside_lone_copies(small_chapters(45), 1, 100);
+    let world = &mut closed.busy.world;
     world.nodes().for_each(|node| world.set_clock(node, 25 * 3600 * 1000));
     world.heal(cut);
     world.run_for(30 * SECOND);
-    assert_eq!(closed.count(&[record.id()]), [1; 3], "only history has it");
+    assert_eq!(closed.count(&failed), [1; 3], "only history has it");
 }
 
 /// It goes on their operators' allowances. Each of three may carry two of these in a day.
 fn count_of_twenty_large_ones() -> [usize; 3] {
     let mut settings = Settings { largest_chapter: u64::MAX, ..small_chapters(47) };
     settings.log.max_bytes = 100 << 20;
-    let mut closed = Closed::new(settings);
-    let late = closed.write_late(closed.busy.world.relays()[1], 20, 60_000);
-    closed.count(&late)
+    let (mut closed, (failed, cut)) = Closed::beside_lone_copies(settings, 20, 60_000);
+    closed.busy.world.heal(cut);
+    closed.count(&failed)
 }
 
 #[test]
@@ -268,8 +341,8 @@ fn a_failed_publish_is_carried_home_though_a_liar_also_says_that_it_had_it_in_ti
 mod beyond_the_assumptions {
     use super::*;
 
-    /// These publishes failed, and any member can make one late at will. Keepers carry them on their own
-    /// allowances, so carrying all would let that member use those up.
+    /// These publishes failed in time, on a keeper that was cut off, and their node has died. Keepers carry
+    /// them on their own allowances, which any store could use up by feeding them such copies.
     ///
     /// What holds: `a_member_cannot_have_keepers_carry_much`.
     #[test]
