@@ -214,6 +214,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A cursor is a key and a mark for each keeper](cursors.md)
 - [A late message counts once for each keeper, so wrong clocks cause no repeats](old-repeats-beside-wrong-clocks.md)
 - [No one keeper's word hides a message](one-liar.md)
+- [What one liar still hid](what-one-liar-still-hid.md)
 - [A whole page needs all keepers but one](reading-four-keepers.md)
 - [An incomplete page counts as nothing read](cursors-of-incomplete-pages.md)
 - [A page that brings its reader nowhere is refused](pages-that-made-no-progress.md)
@@ -264,6 +265,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Chapters are leases, so nobody has to agree on them](chapters.md)
 - [Repair leaves room for pointers](room-for-a-pointer.md)
 - [What one keeper's false pointers can do](false-pointers.md)
+- [A closed chapter refuses publishes, and carrying stays](a-closed-chapter-refuses.md)
 - [Only complete pages move a reading of the contents on](forgotten-chapters.md)
 - [A cursor says by when all chapters were read whole](unsure-contents.md)
 - [A cursor remembers that it skipped a chapter](a-chapter-passed-and-expired.md)

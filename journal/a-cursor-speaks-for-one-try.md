@@ -42,4 +42,4 @@ A sweep now gives such a retry from the batches that it has held.
 **What is left,** by reading. Within its first second a stream relies on its root, which knows the true times. A relay that passes a stream on dates what went by in the same way, with all 5 s.
 
 Of 130 fresh seeds, 70 had a reader between tries, and one failed. In 7710075 a poller missed a message that was acknowledged at its first try, in a chapter, beside a keeper that lies and an arrival clock 256 s ahead.
-That is not traced. Later changes have probably moved that seed.
+That seed has moved, but [fresh ones](what-one-liar-still-hid.md) showed such a hole.

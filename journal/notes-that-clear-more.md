@@ -58,3 +58,10 @@ Each needs a cursor older than the retention.
 
 - **The cursor is from within 13 s of two or more messages,** and a keeper has caught up since they expired, or one without a mark answers. Only the ids of all those messages, in the note and in the cursor, would settle that.
 - **A stream, or a page over chapters, while two keepers are down.** The two may have had a message with a third that denies it. A stream could carry the doubt in its cursors until they return, which was not built. Waiting for them would break the promise that streams go on.
+
+## Two keepers that disagree
+
+Where only two could be reached, the one that said `expired` won, so a liar could say it of any cursor. The reader cannot tell which lies, and now says so: a whole page is refused, and a partial one is incomplete and leaves its cursor as old as it was.
+The third keeper settles it on its return. Honest keepers differ by less than the margin of expiry, and within that the later still counts.
+
+**Cost.** Beside a dead keeper in a group of three, a liar can have whole pages refused, as it could by keeping silent.

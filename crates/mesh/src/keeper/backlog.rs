@@ -26,6 +26,8 @@ const LINE_DEPTHS: usize = 8;
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Syncs that must also pass a publish by before it is overdue, so that a stall refuses nobody.
 const PASSED_BY: u64 = 8;
+/// A request that has waited so long has been given up, and would soon pass for a retry.
+pub const GIVEN_UP: Duration = Duration::from_secs(4);
 
 /// Learns how many bytes keep the disk busy without making a queue.
 pub struct Depth {
@@ -178,7 +180,9 @@ impl<T> Backlog<T> {
         let mut expired = Vec::new();
         for (line, queue) in &mut self.lines {
             while line.party != Party::Repair
-                && let Some(old) = queue.pop_front_if(|it| it.is_overdue(now, self.syncs, MAX_WAIT))
+                && let Some(old) = queue.pop_front_if(|it| {
+                    it.is_overdue(now, self.syncs, MAX_WAIT) || now - it.since > GIVEN_UP
+                })
             {
                 self.bytes -= old.bytes;
                 expired.push(old.item);
@@ -203,6 +207,16 @@ mod tests {
 
     fn line(class: u8, link: u64) -> Line {
         Line { class, party: Party::Peer(LinkId(link)) }
+    }
+
+    #[test]
+    fn a_stalled_disk_refuses_only_the_publishes_that_have_been_given_up() {
+        let mut backlog = Backlog::new();
+        for party in [Party::Repair, Party::HotTopics] {
+            backlog.push(Instant(0), Line { class: 0, party }, 100, party == Party::Repair);
+        }
+        assert!(backlog.expire(Instant(0) + GIVEN_UP).is_empty());
+        assert_eq!(backlog.expire(Instant(1) + GIVEN_UP), [false]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use store::{Added, Append, StoreError, Synced};
 
 use super::Duty;
 use super::arrival::ArrivalClock;
-use super::backlog::{Backlog, Depth, Line, Party};
+use super::backlog::{Backlog, Depth, GIVEN_UP, Line, Party};
 use super::retention::Retention;
 use super::stall::Stall;
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came};
@@ -22,9 +22,7 @@ use crate::wire::bundle::Bundle;
 /// Record bytes that may wait for the disk.
 const MAX_UNSYNCED: usize = 32 << 20;
 
-/// A request that has waited so long for a paused process has been given up, and would soon pass for a retry.
-const LONG_PAUSE: Duration = Duration::from_secs(4);
-/// All such requests have been read by then.
+/// The requests that were [given up](GIVEN_UP) while the process was paused have been read by then.
 const WAKING: Duration = Duration::from_millis(250);
 
 /// The end of the time that messages are `kept`, in which keepers can differ on whether one has expired.
@@ -159,7 +157,7 @@ impl Writes {
         (duty, bundle): (Duty, &Bundle),
         line: impl FnOnce() -> Line,
     ) -> Result<(), Refusal> {
-        if now.instant - self.ticked > LONG_PAUSE || now.instant < self.waking {
+        if now.instant - self.ticked > GIVEN_UP || now.instant < self.waking {
             return Err(Refusal::CatchingUp);
         }
         if self.unsynced_bytes + self.backlog.bytes() >= MAX_UNSYNCED {
@@ -200,7 +198,7 @@ impl Writes {
     }
 
     pub fn tick(&mut self, now: Now, retention: &Retention) {
-        if now.instant - std::mem::replace(&mut self.ticked, now.instant) > LONG_PAUSE {
+        if now.instant - std::mem::replace(&mut self.ticked, now.instant) > GIVEN_UP {
             self.waking = now.instant + WAKING;
         }
         self.stall.tick(!self.writes.is_empty());

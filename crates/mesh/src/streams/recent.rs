@@ -71,8 +71,11 @@ impl Recent {
         None
     }
 
-    /// Notes what went by before `start`, whose `newest` mark that is.
-    pub fn add_passed(&mut self, start: &Start, newest: Stamp) {
+    /// Notes what went by before `start`, as having arrived so much `earlier` than its newest mark.
+    pub fn add_passed(&mut self, start: &Start, earlier: Duration) {
+        let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
+        // A false mark would have every retry pass for the try that has gone by.
+        let newest = newest.min(start.clock + USUAL_SPREAD) - earlier;
         start.passed.iter().rev().for_each(|&(print, by)| _ = self.add(print, newest, by));
         for &(arrived, print) in start.earlier.iter().rev() {
             if !self.has(print) {

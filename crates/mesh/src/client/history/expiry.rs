@@ -1,7 +1,9 @@
 //! Whether a page says `expired`: its cursor must be old enough, and the keepers' notes must not clear it.
 
+use std::time::Duration;
+
 use base::{NodeId, Stamp};
-use store::Expired;
+use store::{Expired, Expiry};
 
 use super::Reader;
 use super::paging::Paging;
@@ -30,7 +32,19 @@ impl Paging {
         self.expired = !(may_clear && is_clear && (are_enough || self.is_judged_again(reach)));
         let may_wait = !self.is_plain() && !self.topic.id().is_contents();
         self.signs.is_expiry_unsure = self.expired && may_clear && is_clear && may_wait;
+        if self.expired && self.is_disputed(findings) && !self.topic.id().is_contents() {
+            self.complete &= !matches!(self.reader, Reader::User { partial: true, .. });
+            self.expired = !self.is_judged_again(reach);
+            self.signs.is_expiry_unsure = self.expired;
+        }
         true
+    }
+
+    /// Whether one keeper's word stands against another's, by more than honest ones differ, and no third has seconded it.
+    fn is_disputed(&self, findings: &[(NodeId, Finding)]) -> bool {
+        let margin = |reach: Reach| (reach.age / Expiry::MARGIN).max(store::REARRIVAL);
+        let keeper = self.lone_word(findings, margin);
+        keeper.is_some_and(|keeper| self.mourned.is_none_or(|first| first == keeper))
     }
 
     fn is_cleared_by(&self, keeper: NodeId, finding: &Finding) -> bool {
@@ -74,14 +88,26 @@ impl Paging {
     }
 
     /// The one of only two keepers that would have the page say `expired`. The third can settle that.
-    pub(super) fn mourner(&self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
+    pub(super) fn mourner(&mut self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
+        let may_change = self.call().is_some() || self.at.marks.is_empty();
+        let is_free = may_change && self.waiting.is_none() && self.spoilers.is_empty();
+        let keeper = self.lone_word(findings, |_| Duration::ZERO).filter(|_| is_free)?;
+        Some(*self.mourned.insert(keeper))
+    }
+
+    /// Such a keeper, if the other would not say it even a `margin` later.
+    fn lone_word(
+        &self,
+        findings: &[(NodeId, Finding)],
+        margin: impl Fn(Reach) -> Duration,
+    ) -> Option<NodeId> {
         let [(a, first), (b, second)] = findings else { return None };
         let mut words = [(*a, first.reach?), (*b, second.reach?)];
         words.sort_by_key(|it| (it.1.arrived, it.1.sent));
         let [(_, least), (keeper, most)] = words;
         let both = Reach { sent: most.sent.max(least.sent), ..most };
-        let may_change = self.call().is_some() || self.at.marks.is_empty();
-        let is_free = may_change && self.waiting.is_none() && self.spoilers.is_empty();
-        (is_free && self.from.is_beyond(both) && !self.from.is_beyond(least)).then_some(keeper)
+        let later = |time: Stamp| if time > Stamp(0) { time + margin(least) } else { time };
+        let least = Reach { sent: later(least.sent), arrived: later(least.arrived), ..least };
+        (self.from.is_beyond(both) && !self.from.is_beyond(least)).then_some(keeper)
     }
 }

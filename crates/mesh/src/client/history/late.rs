@@ -30,7 +30,7 @@ pub struct Late {
     listed: BTreeMap<Key, Vec<(NodeId, Stamp)>>,
     /// Those that one keeper says were read, and that keeper.
     vouched: Map<Key, NodeId>,
-    /// Those that the cursor itself says it has passed: its own key, and what its digest stands for.
+    /// Those that the cursor's digest stands for.
     claimed: Set<Key>,
     sound: Vec<NodeId>,
     /// They may keep the page waiting, so they are asked last, and only of likely repeats.
@@ -73,12 +73,14 @@ impl Late {
 
     fn doubts(
         &self,
-        Cursor { marks, lone, .. }: &Cursor,
+        Cursor { marks, lone, through, .. }: &Cursor,
         mut keepers: Vec<NodeId>,
         reach: Duration,
     ) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let can_tell = |keeper: &NodeId, (key, listed): (&Key, &Vec<(NodeId, Stamp)>)| {
-            let is_likely = self.vouched.contains_key(key) || self.claimed.contains(key);
+            let is_likely = self.vouched.contains_key(key)
+                || self.claimed.contains(key)
+                || key == through && !lone.is_empty();
             let reach = if is_likely { reach.max(FAR) } else { reach };
             // One keeper's word is of use only beside the cursor's.
             let listing = listed.iter().filter(|it| marks.get(it.0).is_some()).count();
@@ -131,16 +133,19 @@ impl Late {
         let vouched = all.iter().copied().filter(|key| self.vouched.contains_key(key)).collect();
         let recalled = [vouched, all].into_iter().filter_map(matching).max_by_key(Vec::len);
         let recalled = recalled.unwrap_or_default();
-        self.claimed.extend(recalled.iter().chain([&own]));
+        self.claimed.extend(&recalled);
         recalled
     }
 
-    /// Takes out the [recalled](Self::recall) messages that cannot be on a later try.
-    pub fn take_claimed(&mut self, marks: &Marks) -> Set<Key> {
+    /// Takes out the [recalled](Self::recall) messages that cannot be on a later try, and likewise the cursor's
+    /// own key. That alone seconds no keeper's word, since its reader may have begun just after it.
+    pub fn take_claimed(&mut self, Cursor { marks, through, .. }: &Cursor) -> Set<Key> {
         let is_read = |key: &Key, listed: &mut Vec<(NodeId, Stamp)>| {
-            self.claimed.contains(key)
-                && (self.vouched.swap_remove(key).is_some()
-                    || !listed.iter().any(|it| is_unread_publish(marks, it.0, it.1)))
+            let is_claimed = self.claimed.contains(key);
+            let is_read = is_claimed && self.vouched.contains_key(key)
+                || (is_claimed || key == through)
+                    && !listed.iter().any(|it| is_unread_publish(marks, it.0, it.1));
+            is_read.then(|| self.vouched.swap_remove(key)).is_some()
         };
         self.listed.extract_if(.., is_read).map(|it| it.0).collect()
     }

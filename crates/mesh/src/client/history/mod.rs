@@ -380,8 +380,8 @@ impl History {
                 }
             }
         }
-        if let Some(keeper) =
-            paging.laggard(&findings).or(paging.mourner(&findings)).filter(|_| result.is_ok())
+        if result.is_ok()
+            && let Some(keeper) = paging.laggard(&findings).or_else(|| paging.mourner(&findings))
         {
             self.actions.push_back(Action::Doubt(keeper));
             paging.cast_out(keeper);

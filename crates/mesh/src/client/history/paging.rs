@@ -56,6 +56,8 @@ pub struct Paging {
     pub(super) spoilers: Vec<NodeId>,
     /// The last of them, which is not asked again unless the others fail.
     pub(super) outcast: Option<NodeId>,
+    /// The one of them that alone would have had it say `expired`.
+    pub(super) mourned: Option<NodeId>,
     /// For a stream: the keepers that feed it.
     pub(super) feeding: Marks,
     /// Reading backwards: where the page ends.
@@ -87,6 +89,8 @@ pub struct Paging {
     pub(super) waiting: Option<Box<Waiting>>,
     /// The last round found mostly what the reader has had, so the next lists this many keys alone.
     pub(super) listing: Option<usize>,
+    /// How many messages its rounds have found in this lap.
+    pub(super) listed: usize,
     /// Something has been passed over, so even an empty page is progress.
     pub(super) skipped: bool,
     /// Going by the last round that found several messages.
@@ -170,6 +174,7 @@ impl Paging {
             was_unsure: false,
             spoilers: Vec::new(),
             outcast: None,
+            mourned: None,
             feeding,
             newest: None,
             beyond_since,
@@ -188,6 +193,7 @@ impl Paging {
             signs: Signs::default(),
             waiting: None,
             listing: None,
+            listed: 0,
             skipped: false,
             spacing: None,
         })

@@ -168,7 +168,7 @@ impl Paging {
         laggard.filter(|_| takes_marks && self.spoilers.is_empty()).map(|it| it.0)
     }
 
-    /// A keeper that has caught up since the lap began. That breaks the lap, and it could say so in
+    /// A keeper that has caught up since the lap began, or falls short of its mark. That breaks the lap, and it could say so in
     /// every one. So a reader whose earlier laps have long covered nothing goes on with another, as
     /// does a page that is running out of rounds.
     pub(super) fn renewed(&self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
@@ -177,7 +177,9 @@ impl Paging {
         let is_stuck = self.at.through < through && marks.newest() - marks.covered() > LOOK_BACK;
         let is_stuck = is_stuck || (self.messages.is_empty() && self.rounds >= MAX_ROUNDS / 4);
         let may_change = is_free && is_stuck && self.waiting.is_none() && self.is_in_lap();
-        lone_renewal(findings).filter(|_| may_change)
+        let is_short = |it: &&(_, Finding)| Some(it.1.position) < self.at.marks.get(it.0);
+        let short = only(findings.iter().filter(is_short)).map(|it| it.0);
+        lone_renewal(findings).or(short).filter(|_| may_change)
     }
 
     pub(super) fn cast_out(&mut self, keeper: NodeId) {
@@ -300,7 +302,7 @@ impl Paging {
         if round.recalled.is_empty() {
             round.recalled = late.recall(self.from.lone, self.from.through).into();
         }
-        had.extend(late.take_claimed(&self.from.marks));
+        had.extend(late.take_claimed(&self.from));
         round.merged.entries.retain(|entry| !had.contains(&entry.0));
         let Some((mut keys, keepers)) = late.question(&self.from) else {
             // A digest shows nothing until all its messages are listed in one round.
@@ -347,6 +349,7 @@ impl Paging {
     fn take_records(&mut self, mut round: Round) -> Step {
         let new = round.merged.entries.len();
         self.skipped |= new < round.found;
+        self.listed += round.found;
         self.listing = (2 * new < round.found).then_some(round.longer_listing());
         round.truncate(self.room());
         self.fetch(round)
@@ -429,6 +432,11 @@ impl Paging {
         if !self.messages.is_empty() || self.is_brief() {
             return Step::Finish { more: true };
         }
+        // A keeper can break any lap that takes a second round, and so leave it all to be listed again.
+        let listed = std::mem::take(&mut self.listed);
+        if self.at.marks.are_broken() && listed >= self.room() {
+            self.listing = Some((2 * listed).min(Read::most_keys(MAX_ANSWER)));
+        }
         (self.from, self.bytes) = (self.cursor(), 0);
         (self.from.lap, self.lone) = (None, self.lone.emptied());
         self.at = Frontier { through: Key::MIN, marks: Marks::default() };
@@ -500,8 +508,11 @@ impl Paging {
 
 /// The only keeper to say that it has caught up since the lap began. Of two, one would be honest.
 pub(super) fn lone_renewal(findings: &[(NodeId, Finding)]) -> Option<NodeId> {
-    let mut claims = findings.iter().filter(|it| it.1.renewed);
-    claims.next().filter(|_| claims.next().is_none()).map(|it| it.0)
+    only(findings.iter().filter(|it| it.1.renewed)).map(|it| it.0)
+}
+
+fn only<T>(mut all: impl Iterator<Item = T>) -> Option<T> {
+    all.next().filter(|_| all.next().is_none())
 }
 
 impl Round {

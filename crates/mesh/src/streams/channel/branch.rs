@@ -41,7 +41,7 @@ pub struct Branch {
     replayable: u32,
     /// Where it stood as it lost its source, or else where its first sink or follower stands.
     pub position: Option<Box<Position>>,
-    /// A reading of the arrival clock, and when that was heard.
+    /// The arrival clock by its last start, and when that came.
     heard: (Stamp, Instant),
     pub recent: Recent,
     through: Option<Key>,
@@ -144,7 +144,7 @@ impl Branch {
         // An older lone one is a failed publish that pages may lack, unless two keepers are away.
         let earlier = self.recent.before(covered - USUAL_SPREAD, marks.len() <= COPIES);
         let earlier = earlier.take(MAX_EARLIER).collect();
-        let clock = marks.newest().max(self.heard.0 + (now - self.heard.1));
+        let clock = marks.second_newest().max(self.heard.0 + (now - self.heard.1));
         let (through, depth) = (self.through.unwrap_or(Key::MIN), self.depth);
         Start {
             topic,
@@ -237,7 +237,6 @@ impl Branch {
         } else {
             (_, self.replayable) = (self.note(words), 0);
         }
-        self.heard = words.0.last().map_or(self.heard, |report| (report.to, cx.now));
         for parcel in parcels {
             self.advance(cx.host.now().wall, &[], parcel.record.key());
             self.last_message = Some(cx.now);

@@ -1,5 +1,7 @@
 //! The upper half of a channel: taking a source's items, and checking whose word they are.
 
+use std::time::Duration;
+
 use base::{NodeId, Refusal, Set, Stamp};
 
 use super::branch::Filled;
@@ -120,10 +122,9 @@ impl Channel {
         // The root's signature is checked too, for those who will get it at second hand.
         let has_sinks = self.branch.links().next().is_some();
         self.check_start(cx, &start, !has_sinks)?;
-        let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
         self.branch.advance(cx.host.now().wall, &start.reports, start.through);
         let parcels = self.receive(cx, std::mem::take(&mut start.deliveries))?;
-        self.branch.recent.add_passed(&start, newest);
+        self.branch.recent.add_passed(&start, Duration::ZERO);
         let mut retired: Vec<_> = self.branch.marks().iter().map(|it| it.0).collect();
         retired.retain(|&keeper| start.reports.iter().all(|it| it.keeper != keeper));
         self.branch.keep(cx, self.topic, (&start.reports, &retired), &parcels);
@@ -204,7 +205,9 @@ impl Channel {
     pub(super) fn start(&self, cx: &Cx) -> Start {
         let (retired, later) =
             self.root.as_ref().map(|it| (&it.retired[..], &it.unsent[..])).unwrap_or_default();
-        Start { feeder: self.feeder(cx), ..self.branch.start(cx.now, self.topic, retired, later) }
+        let start = self.branch.start(cx.now, self.topic, retired, later);
+        let own = cx.host.log(self.topic, self.search.view).map(|log| log.mark).unwrap_or_default();
+        Start { feeder: self.feeder(cx), clock: start.clock.max(own), ..start }
     }
 
     /// A channel that only relayed has taken its reports on trust.

@@ -87,10 +87,10 @@ impl Tally {
     /// For one who wants only what comes after `start`.
     pub fn begin(start: &Start, salt: u32, may_repeat: bool) -> Self {
         let marks: Marks = start.reports.iter().map(|report| (report.keeper, report.to)).collect();
-        let (newest, cursor) = (marks.newest(), Cursor::new(start.topic, start.through, marks));
+        let cursor = Cursor::new(start.topic, start.through, marks);
         let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
-        tally.had.add_passed(start, newest - (REARRIVAL - IN_FLIGHT));
+        tally.had.add_passed(start, REARRIVAL - IN_FLIGHT);
         tally.cursor.lone = tally.had.lone;
         (tally.outset, tally.has_first_keepers) = (Some(Outset::at(&tally.cursor).into()), true);
         tally

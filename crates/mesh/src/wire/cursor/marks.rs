@@ -256,6 +256,13 @@ impl Marks {
         self.each.iter().map(|mark| mark.at).max().unwrap_or_default()
     }
 
+    /// The newest that no one keeper can have made up.
+    pub(crate) fn second_newest(&self) -> Stamp {
+        let mut all: ArrayVec<_, GROUP> = self.each.iter().map(|mark| mark.at).collect();
+        all.sort_unstable();
+        all.into_iter().nth_back(1).unwrap_or_default()
+    }
+
     pub(crate) fn forget(&mut self, keeper: NodeId) {
         self.hold_at(Stamp::MAX);
         self.each.retain(|mark| mark.name != keeper.into());

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use base::Now;
+use base::{Now, Set, Stamp, codec};
 use checker::adversary::{Filter, Pass, filter};
-use mesh::{Command, Cursor, Output, Reply, Start};
+use mesh::frame::{Finding, Question, Work};
+use mesh::{Command, Core, Cursor, Frame, Input, LinkId, Output, Reply, Start};
 use rayon::prelude::*;
 use sim::{Disk, Lie, Node, Settings, World};
 use store::Query;
@@ -116,6 +117,65 @@ fn a_fresh_cursor_is_not_refused_beside_a_keeper_that_says_it_is_renewed_and_hee
         let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
         usize::from(super::partial_page(&mut world, reader, Start::After(cursor), 10).is_err())
     });
+}
+
+/// Says that it has got nowhere, but only in a lap's later rounds.
+#[derive(Default)]
+struct Relapsing(Set<(LinkId, u64)>);
+
+impl Filter for Relapsing {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::Frame { link, frame: Frame::Request(request) } = &input
+            && let Work::Read(read) = &request.work
+            && matches!(read.question, Question::Scan { as_of: Some(_), .. })
+        {
+            self.0.insert((*link, request.id));
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { link, frame: Frame::Done { id, reading: Some(reading), .. } } =
+            &mut output
+            && self.0.contains(&(*link, *id))
+        {
+            let finding = codec::decode(&reading.body).unwrap();
+            reading.body = codec::encode(&Finding { position: Stamp(1), ..finding }).into();
+        }
+        pass.outward(output);
+    }
+}
+
+/// A broken lap leaves that keeper's last 13 s to be listed again, which takes a second round.
+/// The first case has no keeper to take its place, and the second too much for one round.
+#[test]
+fn a_cursor_comes_to_an_end_beside_a_keeper_that_breaks_every_lap_in_its_second_round() {
+    let ends = [(4, 100), (5, 3000)].map(|(stores, count)| {
+        let mut world = World::new(Settings { stores, relays: 2, ..Settings::default() });
+        let group = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
+        let [liar, fourth] = [0, 3].map(|rank| world.node(group[rank]).unwrap());
+        let [reader, writer] = world.relays().try_into().unwrap();
+        let build = |it, now| filter(Box::new(Core::new(it, now)), Relapsing::default());
+        world.set_build(liar, Arc::new(build));
+        start_all(&mut world);
+        (stores == 4).then(|| world.kill(fourth));
+        let send = |world: &mut World, count: usize| {
+            (0..count).for_each(|_| {
+                world.send(writer, &topic(0), b"chat");
+                world.run_for(SECOND / 500);
+            });
+            world.run_for(SECOND);
+        };
+        send(&mut world, count);
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        world.set_clock(writer, -60_000);
+        send(&mut world, 80);
+        world.set_clock(writer, 0);
+        let new = publish(&mut world, writer, 1)[0];
+        let (read, ended) = read_on(&mut world, reader, &mut cursor, 100);
+        ended && read.contains(&new)
+    });
+    assert_eq!(ends, [true; 2]);
 }
 
 /// Among four, with a third keeper down, nobody can take the liar's place.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use base::{Instant, Map, MessageId, Now, Set};
 use checker::adversary::{Filter, Pass, filter};
-use mesh::{Core, Cursor, Input, Start};
-use sim::{Node, Settings, World};
+use mesh::{Command, Core, Cursor, Input, Reply, Start};
+use sim::{Lie, Node, Settings, World};
 
 use super::{five, keepers, start_all};
 use crate::{SECOND, ids, lossy, topic};
@@ -119,4 +119,38 @@ fn a_streams_cursor_repeats_nothing_though_one_keeper_is_dead_and_another_is_slo
         repeats.push(world.page(relays[1], &topic(0), after, 50).unwrap().messages.len());
     }
     assert_eq!(repeats, [0; 12]);
+}
+
+/// The liar dates the retry just before its own mark, as if it were the try that the cursor has passed.
+#[test]
+fn no_one_keeper_passes_a_retry_off_as_a_repeat_of_a_cursors_own_message() {
+    let (mut world, _, [reader, writer]) = five(0, Some(Lie::Hides));
+    let mut sealed = std::iter::repeat_with(|| world.seal(writer, world.now(), &topic(0), b"m"));
+    let record = sealed.find(|it| Lie::hides(it.id())).unwrap();
+    let publish = |world: &mut World| {
+        let call = world.command(writer, Command::Publish(record.clone()));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    };
+    publish(&mut world);
+    world.run_for(30 * SECOND);
+    let after = Start::After(world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer);
+    publish(&mut world);
+    assert_eq!(ids(&world.page(reader, &topic(0), after, 9).unwrap().messages), [record.id()]);
+}
+
+/// A stream's first cursor says when it lacked nothing: by its source's word, as far as its own clock agrees.
+#[test]
+fn a_witness_whose_marks_lie_ahead_hides_no_expiry_from_a_reader_whose_clock_is_fast() {
+    let mut world =
+        World::new(Settings { stores: 5, retention: 30 * SECOND, ..Settings::default() });
+    let (keepers, reader) = (keepers(&world), world.relays()[0]);
+    world.set_build(keepers[4], Lie::HidesAhead.build());
+    start_all(&mut world);
+    world.run_for(60 * SECOND);
+    world.set_clock(reader, 300_000);
+    let call = world.command(reader, Command::Subscribe { topic: topic(0), after: None });
+    let Reply::Subscribed(Ok(cursor)) = world.wait(call) else { panic!("it is refused") };
+    world.publish(keepers[0], &topic(0), b"missed").unwrap();
+    world.run_for(90 * SECOND);
+    assert!(world.page(reader, &topic(0), Start::After(*cursor), 9).unwrap().expired);
 }

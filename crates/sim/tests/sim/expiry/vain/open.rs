@@ -53,7 +53,11 @@ fn one_of_only_two_keepers_in_reach_can_hide_neither_a_message_nor_its_expiry() 
         );
         world.run_for(2 * retention);
         let page = partial_page(&mut world, reader, after, 9).unwrap();
-        assert!(page.messages.is_empty() && page.expired);
+        assert!(page.messages.is_empty() && (page.expired || !page.complete));
+        start_all(&mut world);
+        world.run_for(20 * SECOND);
+        let next = Start::After(Cursor::decode(&page.newer.encode(), topic(0).id()).unwrap());
+        assert!(page.expired || world.page(reader, &topic(0), next, 9).unwrap().expired);
     }
 }
 
@@ -149,26 +153,20 @@ fn many_steps_of_the_arrival_clock_make_no_cursor_expire_early() {
     assert_not_told(&mut world, cursor);
 }
 
-mod beyond_the_assumptions {
-    use super::*;
-
-    /// Of two keepers that disagree, the reader cannot tell which lies. A needless warning is a lesser harm
-    /// than a hidden expiry.
-    ///
-    /// What holds: `one_of_only_two_keepers_in_reach_can_hide_neither_a_message_nor_its_expiry`.
-    #[test]
-    #[should_panic(expected = "it says expired")]
-    fn a_liar_among_only_two_keepers_in_reach_makes_no_cursor_expire() {
-        let retention = 60 * SECOND;
-        let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
-        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
-        world.set_build(Node(0), Arc::new(build));
-        start_all(&mut world);
-        world.run_for(100 * SECOND);
-        let cursor = latest(&mut world);
-        world.kill(Node(1));
-        assert_not_told(&mut world, cursor);
-    }
+/// Of two keepers that disagree, the reader cannot tell which lies.
+#[test]
+fn a_liar_among_only_two_keepers_in_reach_makes_no_cursor_expire() {
+    let retention = 60 * SECOND;
+    let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
+    world.set_build(Node(0), Arc::new(build));
+    start_all(&mut world);
+    world.run_for(100 * SECOND);
+    let cursor = latest(&mut world);
+    world.kill(Node(1));
+    assert_not_told(&mut world, cursor.clone());
+    let whole = world.page(world.relays()[0], &topic(0), Start::After(cursor), 9);
+    assert_eq!(whole.err(), Some(base::Refusal::Unconfirmed));
 }
 
 #[test]
