@@ -11,4 +11,4 @@
 **Test.** `give_up_refuses_an_emptied_log`, which failed before.
 
 **Cost.** An operator who gives their own id unasked has the store forget its fellows' losses too, as the API always allowed.
-On a store that still waits for a fellow, the command says that pages are whole again, though it rightly goes on refusing.
+On a store that still waits for a fellow, the command at first said that pages were whole again. It now asks the store, and gives its reason.

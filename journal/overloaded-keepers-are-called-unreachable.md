@@ -1,10 +1,14 @@
 # Overloaded keepers are called unreachable
 
-**Found by** a tester, a model. It is open, and no fix was tried.
+**Found by** a tester, a model.
 
 **How it showed.** Five stores that took 60 ms for a request were busy with one relay's pages. All ran, and all were ready. Of 200 subscriptions through another relay, 83 to 121 were told that too few keepers can be reached.
 
 **Cause,** from reading. A subscription that runs out of time falls back to `Unreachable` (`streams/follow/follower.rs`), even where `channel/search.rs` has just counted that timeout as load.
 [An earlier fix](dead-keepers-slow-no-other-streams.md) had left this. Both refusals are a `503` to retry, so only the cause is wrong.
 
-**Test.** `overloaded_keepers_are_called_unreachable`, which is expected to fail.
+**Fix.** Keepers that are out of reach fail a channel well within its time. So one that has met no failure by then has only been kept waiting, and is refused as `overloaded`. So is silence while the node is strained, as for publishes and pages.
+
+**Tests.** `overloaded_keepers_are_called_unreachable`, and `a_refused_subscription_tells_slow_keepers_from_absent_ones`. In that one, 77 and 142 of 200 heard the wrong cause before, at 12 and 30 ms a frame.
+
+**Left.** At 60 and 120 ms a frame, 50 and 167 of 200 still do in the simulator. Their channels have failed by then, and nothing shows the subscriber why.

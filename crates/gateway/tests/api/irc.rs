@@ -268,8 +268,10 @@ async fn a_client_that_names_an_echo_gets_what_that_overtook() {
     node.core().streams_lag = false;
     node.client().await.publish("a", "next").await.unwrap();
     while !irc.next().await.ends_with(":next") {}
-    let said = catch_up(&node, TOKEN, "AFTER", &echo).await;
-    assert!(said[0].contains("held up") && texts(&said[1..]) == ["bob", "next"], "{said:?}");
+    // The notice follows the join by itself, and an answer could overtake it.
+    let mut irc = Irc::joined(&node).await;
+    assert!(irc.next().await.contains("held up"));
+    assert_eq!(texts(&irc.ask(&format!("CHATHISTORY AFTER #a {echo} 9")).await), ["bob", "next"]);
 }
 
 #[tokio::test]

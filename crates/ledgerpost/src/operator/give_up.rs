@@ -23,7 +23,12 @@ pub async fn run(Args { store, target }: Args) -> Result<()> {
     let own = own.context("this node stores nothing; run this on a store that is waiting")?;
     if store.len() >= 8 && status.id.to_string().starts_with(&store) {
         endpoint.give_up(status.id).await?;
-        return Ok(say!("Gave up what this store has lost. Its pages count as whole again.")?);
+        let state = match Store::of(&endpoint.status().await?)?.and_then(|it| it.replica.not_ready)
+        {
+            Some(why) => format!("It is still not ready: {why}"),
+            None => "Its pages count as whole again.".to_owned(),
+        };
+        return Ok(say!("Gave up what this store has lost. {state}")?);
     }
     let missing = own.replica.missing;
     let named: Vec<_> = missing.iter().filter(|id| id.to_string().starts_with(&store)).collect();

@@ -35,6 +35,7 @@ pub struct Log {
 
 #[derive(Deserialize)]
 pub struct Replica {
+    pub not_ready: Option<String>,
     spans: usize,
     ready_spans: usize,
     backlog: u64,

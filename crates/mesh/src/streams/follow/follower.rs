@@ -316,11 +316,14 @@ impl Follower {
     }
 
     pub fn on_timer(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
-        let cause = self.outage.map(|it| it.0).or(self.told).unwrap_or(Refusal::Unreachable);
+        let cause = self.outage.map(|it| it.0).or(self.told);
         if self.deadline() <= cx.now {
-            return Err(cause);
+            // Keepers that are out of reach fail a channel sooner than this. Under strain, so do slow ones.
+            let is_silence = |it: &Refusal| matches!(it, Refusal::Unreachable | Refusal::Relinking);
+            let cause = cause.filter(|it| !(is_silence(it) && cx.is_strained()));
+            return Err(cause.unwrap_or(Refusal::Overloaded));
         } else if self.awaited <= cx.now {
-            self.end_wait(cx, Err(cause));
+            self.end_wait(cx, Err(cause.unwrap_or(Refusal::Unreachable)));
         }
         let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
         if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {

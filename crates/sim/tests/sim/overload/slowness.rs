@@ -228,3 +228,41 @@ fn a_crowd_of_streams_moves_off_a_store_that_is_behind() {
     assert_eq!(late_at(&mut world, ONSET - 5 * SECOND), 0);
     assert_eq!(late_at(&mut world, ONSET + 30 * SECOND), 0, "streams stay with the slow store");
 }
+
+/// How many of 200 subscriptions are refused for each reason, after a `fault` of so many of five stores.
+fn refusals_of(
+    seed: u64,
+    count: usize,
+    fault: impl Fn(&mut World, Node),
+) -> base::Map<Refusal, usize> {
+    let mut world = World::running(lossy(seed, 5, 2));
+    let [reader, other] = world.relays().try_into().unwrap();
+    world.stores().into_iter().take(count).for_each(|store| fault(&mut world, store));
+    let subscribe = |number| Command::Subscribe { topic: topic(number), after: None };
+    (0..200).for_each(|number| _ = world.command(reader, subscribe(number)));
+    for number in 0..200 {
+        let (topic, start) = (topic(number % 12), Start::Latest);
+        world.command(
+            other,
+            Command::History { topic, start, limit: 50, max_bytes: usize::MAX, partial: false },
+        );
+        world.run_for(SECOND / 20);
+    }
+    let mut counts = base::Map::default();
+    for heard in world.replies() {
+        if let Reply::Subscribed(Err(reason)) = heard.reply {
+            *counts.entry(reason).or_default() += 1;
+        }
+    }
+    counts
+}
+
+#[test]
+fn a_refused_subscription_tells_slow_keepers_from_absent_ones() {
+    for (seed, ms) in (0..).zip([12, 30]) {
+        let slow = refusals_of(seed, 5, |world, it| world.set_frame_time(it, SECOND / 1000 * ms));
+        assert!(slow.keys().eq([&Refusal::Overloaded]), "{slow:?} at {ms} ms a frame");
+        let dead = refusals_of(seed, 3, World::power_cut);
+        assert!(dead.keys().eq([&Refusal::Unreachable]), "{dead:?}");
+    }
+}
