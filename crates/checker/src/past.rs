@@ -18,7 +18,9 @@ impl Plan {
         let traffic = &self.workload.traffic;
         let share = f64::from(topic + 1).powf(-traffic.topic_skew) / self.topic_weights;
         let left = traffic.publishes_per_s * share * mesh::RETENTION.as_secs_f64();
-        if topic < traffic.topics { traffic.past_messages.min(left.round() as u32) } else { 0 }
+        let long = traffic.long_past.messages * u32::from(topic < traffic.long_past.topics);
+        let most = traffic.past_messages.max(long);
+        if topic < traffic.topics { most.min(left.round() as u32) } else { 0 }
     }
 
     /// The topics whose past this honest node publishes.

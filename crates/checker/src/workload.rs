@@ -14,6 +14,7 @@ const MAX_RATE: f64 = 10_000_000.0;
 /// The checker numbers operations with 32 bits.
 const MAX_OPERATIONS: f64 = 2e9;
 const MAX_PAGE: u32 = 500;
+const MAX_PAST: u32 = 10_000;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,6 +58,8 @@ pub struct Network {
     /// Each store's disk, and each node's traffic budget, in place of the defaults.
     pub store_bytes: Option<Size>,
     pub monthly_traffic: Option<Size>,
+    /// A topic goes on in chapters after this size, which a short run would never reach otherwise.
+    pub largest_chapter: Option<Size>,
 }
 
 /// How the nodes come by the directory. All but the first are for the simulator alone.
@@ -86,6 +89,12 @@ pub struct Traffic {
     /// Each topic starts with what a month of this traffic would have left, up to this many.
     #[serde(default)]
     pub past_messages: u32,
+    /// The busiest start with more.
+    #[serde(default)]
+    pub long_past: LongPast,
+    /// So many of the reads come from a subscriber of their topic, which has read it once before the run.
+    #[serde(default)]
+    pub followers_percent: f64,
     /// Further topics, which have the median number of subscribers and no traffic.
     #[serde(default)]
     pub quiet_topics: u32,
@@ -107,6 +116,13 @@ pub struct Traffic {
     pub numbered: bool,
     #[serde(default, rename = "burst")]
     pub bursts: Vec<Burst>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LongPast {
+    pub topics: u32,
+    pub messages: u32,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -234,6 +250,8 @@ impl Workload {
         scale(&mut self.network.stores);
         scale(&mut self.traffic.topics);
         self.traffic.quiet_topics = (f64::from(self.traffic.quiet_topics) * factor).round() as u32;
+        let long = &mut self.traffic.long_past.topics;
+        *long = (f64::from(*long) * factor).ceil() as u32;
         self.traffic.publishes_per_s *= factor;
         self.traffic.history_reads_per_s *= factor;
         for adversary in &mut self.adversaries {
@@ -298,6 +316,9 @@ impl Traffic {
         within("quiet_topics", self.quiet_topics, 0, MAX_TOPICS)?;
         within("busy_origin_per_s", self.busy_origin_per_s, 0.0, MAX_RATE)?;
         within("past_messages", self.past_messages, 0, MAX_PAGE)?;
+        within("long_past.topics", self.long_past.topics, 0, self.topics)?;
+        within("long_past.messages", self.long_past.messages, 0, MAX_PAST)?;
+        within("followers_percent", self.followers_percent, 0.0, 100.0)?;
         within("topic_skew", self.topic_skew, 0.0, 10.0)?;
         within("node_skew", self.node_skew, 0.0, 10.0)?;
         self.payload_bytes.validate()?;

@@ -256,9 +256,10 @@ async fn a_taker_is_cut_off_under_five_percent_and_both_sides_show_it() {
 
 #[test]
 fn topics_with_a_past_give_full_pages_on_real_nodes_and_simulated_ones() {
-    for verb in ["bench --no-adversaries", "sim"] {
+    let verbs = ["bench --no-adversaries", "sim"].into_iter();
+    for (verb, name) in verbs.flat_map(|it| [(it, "aged"), (it, "followers")]) {
         let size = "--nodes 24 --duration-s 10 --json";
-        let report = stdout(&format!("{verb} {WORKLOADS}/harborline-aged.toml {size}"));
+        let report = stdout(&format!("{verb} {WORKLOADS}/harborline-{name}.toml {size}"));
         let report: Value = serde_json::from_str(&report).unwrap();
         let pages = report["history"]["answered"].as_u64().unwrap();
         // The checker fails a page that lacks any of its topic's past.

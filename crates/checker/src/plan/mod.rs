@@ -32,6 +32,8 @@ pub struct Plan {
     subscribers: Vec<u32>,
     /// Where each topic's subscribers start, and where the last one's end.
     subscriber_starts: Vec<usize>,
+    /// Each busy topic's subscribers on all machines, if some reads come from them.
+    followers: Vec<Vec<u32>>,
 }
 
 /// A fault, with its victims chosen.
@@ -101,6 +103,10 @@ impl Plan {
             subscriber_starts.push(subscribers.len());
         }
 
+        let followed = if traffic.followers_percent > 0.0 { traffic.topics as usize } else { 0 };
+        let followers = subscriber_starts.windows(2).take(followed);
+        let followers = followers.map(|it| subscribers[it[0]..it[1]].to_vec()).collect();
+
         let gang = |next: &mut u32, adversary: &Adversary| {
             let nodes = *next..*next + adversary.count;
             *next = nodes.end;
@@ -120,6 +126,7 @@ impl Plan {
             topic_weights,
             subscribers,
             subscriber_starts,
+            followers,
         })
     }
 
@@ -164,6 +171,11 @@ impl Plan {
     /// The numbers of the topic's subscriptions, in the order of [`Plan::subscribers`].
     pub fn subscriptions(&self, topic: u32) -> Range<usize> {
         self.subscriber_starts[topic as usize]..self.subscriber_starts[topic as usize + 1]
+    }
+
+    /// Each topic and node whose page is to be read before the traffic, as it would have been long ago.
+    pub fn followed(&self) -> impl Iterator<Item = (u32, u32)> {
+        (0..).zip(&self.followers).flat_map(|(topic, all)| all.iter().map(move |&node| (topic, node)))
     }
 
     pub fn subscription_count(&self) -> usize {

@@ -76,3 +76,20 @@ fn victims_have_the_role_and_one_fault_at_a_time() {
     let error = Plan::new(Workload::parse(&twice).unwrap()).err().unwrap();
     assert!(error.to_string().contains("only 7 nodes"), "{error}");
 }
+
+#[test]
+fn nine_readers_in_ten_follow_their_topic_on_every_machine_alike() {
+    let text = include_str!("../../../../workloads/harborline-followers.toml");
+    let plan = || {
+        let mut workload = Workload::parse(text).unwrap();
+        workload.scale_to(4000);
+        Plan::new(workload).unwrap()
+    };
+    let (whole, mut part) = (Arc::new(plan()), plan());
+    part.keep_subscribers(|node| node % 2 == 0);
+    let all: Vec<_> = Schedule::new(whole.clone(), Lane::ALL).take(20_000).collect();
+    assert!(Schedule::new(Arc::new(part), Lane::ALL).take(all.len()).eq(all.iter().copied()));
+    let reads = all.iter().filter(|it| it.kind == OpKind::Read && whole.is_honest(it.node));
+    let follows = |it: &&Op| whole.subscribers(it.topic).contains(&it.node);
+    assert!((88..=92).contains(&(100 * reads.clone().filter(follows).count() / reads.count())));
+}

@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use base::{NodeId, Set};
-use client::Endpoint;
+use base::{Map, NodeId, Set};
+use client::wire::{Request, Start};
+use client::{Endpoint, connection};
 use futures_util::{TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
@@ -24,6 +25,8 @@ const BATCH: usize = 256;
 const MAX_EXACT_RATE: f64 = 10_000.0;
 /// Nodes of one machine that publish a topic's past at once.
 const AUTHORS: usize = 4;
+/// Those that read their topics at once.
+const READERS: usize = 32;
 const POLL: Duration = Duration::from_millis(100);
 /// How long after the last answer a delivery still counts.
 const LAST_DELIVERY: Duration = Duration::from_secs(30);
@@ -64,6 +67,26 @@ impl Target {
         };
         let published = stream::iter(authors.map(Ok)).try_for_each_concurrent(AUTHORS, publish);
         published.await.context("cannot publish the topics' past")
+    }
+
+    /// Has this machine's nodes read the topics that they follow. A refusal only leaves a cache cold.
+    pub async fn read_followed(&self) -> anyhow::Result<()> {
+        let mut topics = Map::<u32, Vec<u32>>::default();
+        for (topic, node) in self.plan.followed().filter(|it| self.drives(it.1)) {
+            topics.entry(node).or_default().push(topic);
+        }
+        let limit = self.plan.workload.traffic.history_page;
+        let read = |(node, topics): (u32, Vec<u32>)| async move {
+            let (mut sender, mut receiver, _) = connection::open(self.endpoint(node as usize)).await?;
+            for topic in topics.into_iter().map(|it| &self.topic_names[it as usize]) {
+                sender.push(1, &Request::History { topic, start: Start::Latest, limit, partial: false });
+                sender.flush().await?;
+                timeout(PATIENCE, receiver.next()).await??;
+            }
+            anyhow::Ok(())
+        };
+        let all = stream::iter(topics.into_iter().map(Ok)).try_for_each_concurrent(READERS, read);
+        all.await.context("cannot read the followed topics")
     }
 
     /// Zero until the traffic starts.

@@ -86,6 +86,7 @@ impl Bench {
             plan.subscription_count()
         );
         self.target.publish_past().await?;
+        self.target.read_followed().await?;
         self.subscribe().await?;
         eprintln!(
             "subscribed after {:.1?}; {:?} of traffic",

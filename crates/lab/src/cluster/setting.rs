@@ -43,6 +43,7 @@ impl Setting {
         [
             ("store.max_bytes", network.store_bytes),
             ("ledger.monthly_traffic", network.monthly_traffic),
+            ("impairment.largest_chapter", network.largest_chapter),
         ]
         .into_iter()
         .filter_map(|(key, size)| Some(Self::new(key, String::from(size?))))

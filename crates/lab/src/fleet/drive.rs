@@ -70,6 +70,11 @@ pub async fn drive(
             .context("half the time before the start is too little for the topics' past")??;
         tokio::time::sleep_until((start - wait).into()).await;
     }
+    if target.plan.followed().next().is_some() {
+        wait /= 2;
+        let read = tokio::time::timeout_at((start - wait).into(), target.read_followed()).await;
+        read.context("there is too little time before the start to read the followed topics")??;
+    }
     let processes = || pids.iter().map(|it| it.1);
     let mut meter = Meter::start(processes());
     let unsubscribed = || driver.state().links.iter().map(Link::unsubscribed).sum::<usize>();

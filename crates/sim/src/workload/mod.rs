@@ -45,6 +45,7 @@ pub fn settings(workload: &Workload) -> Settings {
         stores: network.stores as usize,
         relays: (network.nodes - network.stores) as usize,
         cells: network.cells,
+        largest_chapter: network.largest_chapter.map_or(u64::MAX, |size| size.0),
         wires: Wires {
             rtt: millis(network.rtt_ms),
             jitter: millis(network.jitter_ms),

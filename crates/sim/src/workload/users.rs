@@ -98,9 +98,24 @@ impl Users {
         }
     }
 
+    /// A refusal only leaves a cache cold.
+    fn read_followed(&self, world: &mut World) {
+        let (began, mut turns) = (world.now(), Map::<u32, u32>::default());
+        for (topic, node) in self.plan.followed() {
+            let (turn, call) = (turns.entry(node).or_default(), Call { session: READ, number: topic.into() });
+            command_at(world, Node(node), began + *turn * 2 * STEP, call, self.latest(topic));
+            *turn += 1;
+        }
+        if let Some(&most) = turns.values().max() {
+            world.run_for(most * 2 * STEP + PATIENCE);
+            world.replies();
+        }
+    }
+
     /// Returns once the topics have their past, and every subscription of the plan is live.
     pub fn subscribe_all(&mut self, world: &mut World, limit: Duration) -> Result<()> {
         self.publish_past(world)?;
+        self.read_followed(world);
         let began = world.now();
         for topic in self.plan.topics() {
             for &node in self.plan.subscribers(topic) {
