@@ -223,6 +223,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A reader of a backlog prefers a sound home to a spare](a-backlog-on-one-homes-word.md)
 - [The search for late arrivals counts messages](a-cursor-at-a-heal.md)
 - [A page usually takes one round](a-page-in-one-round.md)
+- [A page of a megabyte takes two](large-pages.md)
 - [A page waits longer for keepers on a long line](a-second-is-short-on-a-long-line.md)
 - [Requests must not be refused beside enough sound keepers](refusals-beside-sound-keepers.md)
 - [A keeper whose answer was dropped is asked again](a-page-refused-as-its-keeper-returned.md)
@@ -693,7 +694,6 @@ These describe the commit that they name. [Scale](../docs/scale.md) and [Perform
 - [Changes of group at a store's real size](changes-with-fifteen-gigabytes.md)
 - [Why three nodes do not reach five times NATS](a-flat-profile.md)
 - [Why a publish does not take half the CPU](half-the-cpu.md)
-- [Why a page of a megabyte takes over a second](large-pages.md)
 - [Where the CPU went, once packets were few](where-the-cpu-goes.md)
 - [What the second design cost on one machine](what-the-second-design-costs.md)
 - [The first run of 40,000 real nodes](forty-thousand-real-nodes.md)

@@ -175,7 +175,9 @@ impl Plan {
 
     /// Each topic and node whose page is to be read before the traffic, as it would have been long ago.
     pub fn followed(&self) -> impl Iterator<Item = (u32, u32)> {
-        (0..).zip(&self.followers).flat_map(|(topic, all)| all.iter().map(move |&node| (topic, node)))
+        (0..)
+            .zip(&self.followers)
+            .flat_map(|(topic, all)| all.iter().map(move |&node| (topic, node)))
     }
 
     pub fn subscription_count(&self) -> usize {

@@ -125,7 +125,8 @@ impl Iterator for Schedule {
             Source::Gang(index) => (rng.u32(plan.gangs[index].active(due)), rng.bool()),
             Source::BusyOrigin => (plan.by_activity[0], rng.bool()),
             Source::Reads
-                if let Some(all @ [_, ..]) = plan.followers.get(topic as usize).map(Vec::as_slice)
+                if let Some(all @ [_, ..]) =
+                    plan.followers.get(topic as usize).map(Vec::as_slice)
                     && rng.f64() * 100.0 < plan.workload.traffic.followers_percent =>
             {
                 (all[rng.usize(..all.len())], true)

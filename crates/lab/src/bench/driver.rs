@@ -77,9 +77,13 @@ impl Target {
         }
         let limit = self.plan.workload.traffic.history_page;
         let read = |(node, topics): (u32, Vec<u32>)| async move {
-            let (mut sender, mut receiver, _) = connection::open(self.endpoint(node as usize)).await?;
+            let (mut sender, mut receiver, _) =
+                connection::open(self.endpoint(node as usize)).await?;
             for topic in topics.into_iter().map(|it| &self.topic_names[it as usize]) {
-                sender.push(1, &Request::History { topic, start: Start::Latest, limit, partial: false });
+                sender.push(
+                    1,
+                    &Request::History { topic, start: Start::Latest, limit, partial: false },
+                );
                 sender.flush().await?;
                 timeout(PATIENCE, receiver.next()).await??;
             }

@@ -26,7 +26,7 @@ mod writes;
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
+use base::{COPIES, GROUP, Instant, Key, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
 use membership::Directory;
 
 use self::book::Book;
@@ -262,6 +262,20 @@ impl Chapters {
             page.delay = Refusal::Unconfirmed;
         } else if let Some((_, delay)) = self.plain.get_mut(&call) {
             *delay = Refusal::Unconfirmed;
+        }
+    }
+
+    /// The part that `call` reads will have these keys, and perhaps `more`.
+    pub fn handle_listed(&mut self, call: Call, keys: Vec<Key>, more: bool) {
+        if let Some(Purpose::Part { page: number, part }) = self.calls.purpose(call, false)
+            && let Some((Reader::User(call) | Reader::Stream(call), page)) =
+                self.pages.get_mut(&number)
+        {
+            let book = &self.books[&page.request.topic.id()];
+            page.on_listed(part, keys, more);
+            if let Some((part, read)) = page.read_ahead(book) {
+                self.calls.ask(*call, Purpose::Part { page: number, part }, read);
+            }
         }
     }
 

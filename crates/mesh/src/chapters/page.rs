@@ -51,6 +51,8 @@ pub struct Spanning {
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
     samples: Set<TopicId>,
+    /// Those that only wait for their records: their keys, and whether more lie beyond those.
+    listed: Map<TopicId, (Vec<Key>, bool)>,
     /// Chapters that have closed, and have nothing beyond where the page starts. No cursor names them.
     spent: Set<TopicId>,
     /// How many chapters have turned out to have closed with no message for it.
@@ -96,6 +98,7 @@ impl Spanning {
             parts,
             pending,
             samples,
+            listed: Map::default(),
             spent,
             voids,
             contents,
@@ -171,6 +174,7 @@ impl Spanning {
         if !(self.is_onward() && page.more) {
             book.on_clock(id, clock_of(&page));
         }
+        self.listed.swap_remove(&id);
         match self.pending.swap_remove(&id) {
             Some(true) => _ = self.samples.insert(id),
             _ => _ = self.samples.swap_remove(&id),
@@ -195,7 +199,7 @@ impl Spanning {
         let is_last_moment = left < if self.fallback.is_some() { TICK } else { LAST_MOMENT };
         let could_end = self.has_contents() && self.parts.contains_key(&home);
         if !(is_first || could_end && (self.pending.is_empty() || is_last_moment)) {
-            return Step::Read(Vec::new());
+            return Step::Read(self.read_ahead(book).into_iter().collect());
         }
         let (mut entries, mut cut, is_full) = self.merge();
         let mut wanted: Vec<_> =
@@ -257,6 +261,41 @@ impl Spanning {
             reads.push((id, self.read(book, id, size.unwrap_or(SAMPLE))));
         }
         Step::Read(reads)
+    }
+
+    pub fn on_listed(&mut self, id: TopicId, keys: Vec<Key>, more: bool) {
+        self.listed.insert(id, (keys, more));
+    }
+
+    /// The next chapter, if the keys of the parts that are under way show that the page will need it.
+    pub fn read_ahead(&mut self, book: &Book) -> Option<(TopicId, Command)> {
+        let is_known = self.pending.keys().all(|id| self.listed.contains_key(id));
+        if self.listed.is_empty()
+            || !is_known
+            || self.parts.len() + self.pending.len() >= ENOUGH_PARTS
+        {
+            return None;
+        }
+        let unread = book.chapters().filter(|it| !self.pending.contains_key(&it.id));
+        let wanted = unread.filter_map(|it| self.wants(book, it, None));
+        let (edge, chapter) = wanted.min_by(|a, b| self.order(&a.0, &b.0))?;
+        let is_before = |key: &Key| self.order(key, &edge).is_le();
+        let done =
+            || self.parts.iter().filter(|it| !self.pending.contains_key(it.0)).map(|it| it.1);
+        let ends = self.listed.values().filter(|it| it.1).filter_map(|it| it.0.last().copied());
+        let is_cut = ends.chain(done().filter_map(|it| self.reach(it))).any(|it| is_before(&it));
+        let keys = self.listed.values().flat_map(|it| it.0.iter().copied());
+        let keys = keys.chain(done().flat_map(|it| &it.messages).map(|it| it.key));
+        let lacking = self
+            .request
+            .limit
+            .checked_sub(keys.filter(is_before).count())
+            .filter(|it| *it > 0 && !is_cut)?;
+        self.pending.insert(chapter.id, false);
+        Some((
+            chapter.id,
+            self.read(book, chapter.id, (lacking + SAMPLE.0, self.room(&[], edge).1)),
+        ))
     }
 
     /// The part that writers chose at the time where the page starts.

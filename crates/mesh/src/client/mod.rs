@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Identity, Instant, Message, NodeId, Now, Record, Refusal, Stamp};
+use base::{COPIES, GROUP, Identity, Instant, Key, Message, NodeId, Now, Record, Refusal, Stamp};
 use base::{Topic, TopicId};
 use ledger::Lane;
 
@@ -98,6 +98,8 @@ pub enum Action {
     },
     /// In place of the reply to that publish.
     Unplaced(Unplaced),
+    /// A part of a page over chapters will have these keys, and perhaps more.
+    Listed(Call, Vec<Key>, bool),
     /// A page is held up, since only three of its five keepers answer.
     Unsure(Call),
     /// The answers to [`Client::consult`], and whether all that it needed came.
@@ -127,6 +129,7 @@ enum Purpose {
     /// Publishes that have spent some of their time [waiting](retries), and the first's [`Retry::cut_short`].
     Retry(Vec<Call>, u8),
     History(Box<Paging>),
+    Slice((u64, usize)),
     /// Another part, with its ticket.
     Inquiry(u64),
     Consultation(Call),
@@ -302,8 +305,8 @@ impl Client {
     }
 
     /// Takes a live message, which a later page then need not be sent.
-    pub fn offer(&mut self, topic: TopicId, message: &Message) {
-        self.history.offer(topic, message);
+    pub fn offer(&mut self, now: Instant, topic: TopicId, message: &Message) {
+        self.history.offer(now, topic, message);
     }
 
     pub fn handle_outcome(&mut self, cx: &mut Context, ticket: Ticket, outcome: Outcome) {
@@ -375,6 +378,19 @@ impl Client {
                     let is_hurried = paging.is_hurried(cx.net.now);
                     let task = Task { gated, insists, is_optional, is_hurried, ..task };
                     self.errands.start(cx, Purpose::History(paging), task);
+                }
+                history::Action::AskSlice { slice, call, read, keeper, deadline } => {
+                    let task = self.task(
+                        cx,
+                        Work::Read(read),
+                        Whom::Exactly(vec![keeper]),
+                        deadline,
+                        call,
+                    );
+                    self.errands.start(cx, Purpose::Slice(slice), task);
+                }
+                history::Action::Listed(call, keys, more) => {
+                    self.actions.push_back(Action::Listed(call, keys, more))
                 }
                 history::Action::Open(sealed) => self.actions.push_back(Action::Open(sealed)),
                 history::Action::Doubt(keeper) => {
@@ -487,6 +503,9 @@ impl Client {
             Purpose::Publish(calls) => self.on_published(cx, &calls, &errand, result),
             Purpose::History(paging) => self.in_history(cx, |history, at| {
                 history.handle_findings(at, paging, errand.quorum.into_findings(), result, given)
+            }),
+            Purpose::Slice(slice) => self.in_history(cx, |history, at| {
+                history.handle_slice(at, slice, errand.quorum.into_findings(), given)
             }),
             Purpose::Inquiry(ticket) => {
                 let finding = errand.quorum.into_findings().pop().map(|it| Box::new(it.1));

@@ -51,6 +51,7 @@ impl Core {
                 self.auditor(|auditor, cx| auditor.handle_finding(cx, ticket, finding.as_deref()))
             }
             Action::HasChapters { call, topic } => self.chapters.handle_hint(self.now, call, topic),
+            Action::Listed(call, keys, more) => self.chapters.handle_listed(call, keys, more),
             Action::Unsure(call) => self.chapters.handle_unsure(call),
             Action::Unplaced(it) => self.chapters.handle_unplaced(self.now.instant, it),
             Action::Consulted { call, findings, is_whole } => {

@@ -42,7 +42,7 @@ impl Core {
             Action::Handover(it) => self.chapters.handle_handover(self.now.instant, *it),
             Action::Shortcut(store) => self.want_shortcut(store),
             Action::Call(contact) => self.overlay.call(self.now.instant, contact),
-            Action::Cache(topic, message) => self.client.offer(topic, &message),
+            Action::Cache(topic, message) => self.client.offer(self.now.instant, topic, &message),
         }
         true
     }

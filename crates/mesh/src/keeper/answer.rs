@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Identity, Key, NodeId, Refusal, Span, Stamp, TopicId, codec};
+use base::{COPIES, Identity, Key, Map, NodeId, Record, Refusal, Span, Stamp, TopicId, codec};
 use replica::Access;
 use store::{Answer, Direction, Entry, Expired, Query, Scan, Stored, is_echo};
 
@@ -70,6 +70,10 @@ pub struct Answering {
     supplement: Option<Supplement>,
     /// Those records are what the log is asked for.
     is_supplementing: bool,
+    /// Lists the page's keys beyond the records that fit, should those be too few.
+    further: Option<Box<Scan>>,
+    /// Those records, while the log lists the keys.
+    fitting: Vec<Record>,
     locating: Option<Locating>,
 }
 
@@ -97,7 +101,9 @@ impl Supplement {
         };
         let (since, max_body) = if read.only? == ShortId::from(&me) {
             // Otherwise it is quicker to read them all at once.
-            (2 * read.have.len() > limit.into()).then_some((Stamp(0), usize::MAX))?
+            let fitting = (read.max_bytes as usize).min(MAX_ANSWER);
+            let max_body = read.listed_bytes().map_or(usize::MAX, |_| fitting);
+            (2 * read.have.len() > limit.into()).then_some((Stamp(0), max_body))?
         } else {
             let is_home = usize::from(duty.leg.slot) < COPIES;
             (clock - if is_home { FRESH } else { FRESH_ON_A_SPARE }, SHORT_BODY)
@@ -139,6 +145,10 @@ fn query_for(me: NodeId, read: &Read, until: Stamp, foreign: Stamp) -> Result<Qu
         }
         _ => Err(Refusal::Invalid),
     }
+}
+
+fn listing(read: &Read, scan: Scan) -> Scan {
+    Scan { max_bytes: scan.max_bytes.max(read.listed_bytes().unwrap_or(0)), ..scan }
 }
 
 impl Answering {
@@ -192,8 +202,15 @@ impl Answering {
         };
         let supplement = Supplement::of(me, &duty, read, at.clock);
         let query = match query_for(me, read, until, at.foreign)? {
-            Query::Page(scan) if supplement.is_some() => Query::Keys(scan),
+            Query::Page(scan) if supplement.is_some() => Query::Keys(listing(read, scan)),
+            Query::Keys(scan) => Query::Keys(listing(read, scan)),
             query => query,
+        };
+        let further = match &query {
+            Query::Page(scan) if read.listed_bytes().is_some() => {
+                Some(listing(read, scan.clone()).into())
+            }
+            _ => None,
         };
         let locating =
             matches!(read.question, Question::Locate(_)).then_some(Locating::Latest(read.topic));
@@ -215,6 +232,8 @@ impl Answering {
                 foreign: at.foreign,
                 supplement,
                 is_supplementing: false,
+                further,
+                fitting: Vec::new(),
                 locating,
             },
             query,
@@ -223,6 +242,15 @@ impl Answering {
 
     /// Returns the next query, if it needs one. The note comes last, to cover all that the page lacks.
     pub fn take(&mut self, answer: Answer) -> Option<Query> {
+        if let (Some(scan), Answer::Records { records, more: true }) =
+            (self.further.take(), &answer)
+            && records.len() < scan.limit
+        {
+            let lacking =
+                records.iter().filter(|it| !self.have.contains(&Print::of(it.record.key())));
+            self.fitting = lacking.map(|it| it.record.clone()).collect();
+            return Some(Query::Keys(*scan));
+        }
         let supplement = self.supplement.take().map(|it| (self.lacking(&it, &answer), it));
         if !matches!(self.finding.found, Found::Load(_)) {
             self.add(answer);
@@ -300,8 +328,13 @@ impl Answering {
                 return self.finding.unechoed = arrivals;
             }
             Answer::Arrivals { arrivals, more } => {
-                let shown = arrivals.into_iter().filter(|(_, arrived)| *arrived >= self.hidden);
-                shown.for_each(|(key, arrived)| list(key, arrived, false));
+                let fitting = std::mem::take(&mut self.fitting).into_iter();
+                let mut fitting: Map<_, _> = fitting.map(|it| (it.key(), it)).collect();
+                for (key, arrived) in arrivals.into_iter().filter(|it| it.1 >= self.hidden) {
+                    let record = fitting.swap_remove(&key);
+                    list(key, arrived, record.is_some());
+                    records.extend(record);
+                }
                 more
             }
             Answer::Expired(outline) => return self.finding.expired = Some(outline.total()),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::codec::extensible::{Rest, Unknown};
-use base::{Key, NodeId, Record, Signature, Stamp, TopicId};
+use base::{Key, NodeId, Record, Signature, Stamp, TopicId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use store::{Direction, Expired};
@@ -29,12 +29,24 @@ pub struct Read {
     pub only: Option<ShortId>,
     /// Messages whose keys will do.
     pub have: Vec<Print>,
-    /// New fields go before this one.
+    /// The fields after those of release 0.4.0. The first is [`Self::listed_bytes`].
     #[serde(default)]
     pub rest: Rest,
 }
 
 impl Read {
+    /// A scan's keys are listed until their records take this much, though fewer are sent. It must
+    /// allow for that many keys.
+    pub fn listed_bytes(&self) -> Option<usize> {
+        let Question::Scan { limit, .. } = self.question else { return None };
+        let (bytes, _) = codec::decode_prefix::<u32>(self.rest.bytes()).ok()?;
+        (usize::from(limit) <= Self::most_keys(self.max_bytes as usize)).then_some(bytes as usize)
+    }
+
+    pub fn list_up_to(&mut self, bytes: usize) {
+        self.rest = codec::decode(&codec::encode(&(bytes as u32))).expect("a number is short");
+    }
+
     /// The most keys that may be listed with their arrivals, in an answer of `max_bytes`.
     pub fn most_keys(max_bytes: usize) -> usize {
         max_bytes.min(MAX_ANSWER) / BYTES_A_KEY

@@ -102,7 +102,8 @@ impl Users {
     fn read_followed(&self, world: &mut World) {
         let (began, mut turns) = (world.now(), Map::<u32, u32>::default());
         for (topic, node) in self.plan.followed() {
-            let (turn, call) = (turns.entry(node).or_default(), Call { session: READ, number: topic.into() });
+            let (turn, call) =
+                (turns.entry(node).or_default(), Call { session: READ, number: topic.into() });
             command_at(world, Node(node), began + *turn * 2 * STEP, call, self.latest(topic));
             *turn += 1;
         }

@@ -13,6 +13,8 @@ use crate::wire::frame::MAX_CACHED;
 const MAX_WEIGHT: usize = 8 << 20;
 /// A topic that is not read for this long is dropped.
 const LIFE: Duration = Duration::from_secs(120);
+/// That is, unless a stream has brought one of its messages within this time. It then stays current for free.
+const FOLLOWED: Duration = Duration::from_secs(3600);
 
 pub struct Cache {
     /// In the order of their last reads.
@@ -22,6 +24,7 @@ pub struct Cache {
 
 struct Shelf {
     read: Instant,
+    followed: Option<Instant>,
     /// In key order.
     messages: Vec<Message>,
 }
@@ -45,7 +48,7 @@ impl Cache {
             shelf.read = now;
             return shelf.messages.clone();
         }
-        self.topics.insert(topic, Shelf { read: now, messages: Vec::new() });
+        self.topics.insert(topic, Shelf { read: now, followed: None, messages: Vec::new() });
         self.weight += SHELF_WEIGHT;
         self.make_room();
         Vec::new()
@@ -65,8 +68,20 @@ impl Cache {
         self.make_room();
     }
 
+    /// The same for a live message.
+    pub fn follow(&mut self, now: Instant, topic: TopicId, message: &Message) {
+        self.topics.peek_mut(&topic).into_iter().for_each(|shelf| shelf.followed = Some(now));
+        self.offer(topic, message);
+    }
+
     pub fn tick(&mut self, now: Instant) {
-        while self.topics.iter().next().is_some_and(|(_, shelf)| now - shelf.read > LIFE) {
+        while let Some((&topic, shelf)) =
+            self.topics.iter().next().filter(|it| now - it.1.read > LIFE)
+        {
+            if shelf.followed.is_some_and(|at| now - at < FOLLOWED) {
+                self.topics.get_mut(&topic).expect("it was just seen").read = now;
+                continue;
+            }
             self.drop_oldest();
             if self.topics.is_empty() {
                 *self = Self::default();
@@ -111,7 +126,10 @@ mod tests {
             let times = cache.read(now, topic).into_iter().map(|it| it.key.sent_at.0);
             assert!(times.eq(100 - MAX_CACHED as u64..100) && cache.weight <= MAX_WEIGHT);
         }
+        cache.follow(Instant(1000), TopicId([99; 16]), &message(100));
         cache.tick(Instant(1000) + LIFE);
+        assert_eq!(cache.topics.len(), 1);
+        cache.tick(Instant(1000) + FOLLOWED);
         assert_eq!((cache.topics.len(), cache.weight), (0, 0));
     }
 }

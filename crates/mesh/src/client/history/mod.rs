@@ -9,6 +9,7 @@ mod outset;
 mod paging;
 mod portion;
 mod rounds;
+mod slices;
 mod wide;
 
 use std::collections::VecDeque;
@@ -27,6 +28,7 @@ pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
 use self::portion::Portion;
 use self::rounds::lone_renewal;
+use self::slices::{MAX_SLICES, Sliced};
 use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
 use super::quorum::{Whom, is_sure};
@@ -111,6 +113,16 @@ pub enum Action {
         whom: Whom,
         deadline: Instant,
     },
+    /// Answered by [`History::handle_slice`].
+    AskSlice {
+        slice: (u64, usize),
+        call: Option<Call>,
+        read: Box<Read>,
+        keeper: NodeId,
+        deadline: Instant,
+    },
+    /// A part of a page over chapters will have these keys, and perhaps more. Their records take a while.
+    Listed(Call, Vec<Key>, bool),
     /// Answered by [`History::handle_opened`].
     Open(Sealed),
     Doubt(NodeId),
@@ -123,6 +135,7 @@ pub struct History {
     cache: Cache,
     openings: Openings,
     wides: Slots<Wide>,
+    sliced: Slots<Sliced>,
     actions: VecDeque<Action>,
     usual_round: Duration,
     portion: Portion,
@@ -130,9 +143,9 @@ pub struct History {
 
 impl History {
     pub fn new(rng: fastrand::Rng) -> Self {
-        let (cache, openings, wides, actions) = Default::default();
+        let (cache, openings, wides, sliced, actions) = Default::default();
         let (usual_round, portion) = (BRIEF_PATIENCE / 4, Portion::FULL);
-        Self { rng, usual_round, portion, cache, openings, wides, actions }
+        Self { rng, usual_round, portion, cache, openings, wides, sliced, actions }
     }
 
     /// Starts reading a page of up to so many messages and bytes. A stream's is read from the
@@ -155,13 +168,14 @@ impl History {
     }
 
     /// Takes a live message, which a later page then need not be sent.
-    pub fn offer(&mut self, topic: TopicId, message: &Message) {
-        self.cache.offer(topic, message);
+    pub fn offer(&mut self, now: Instant, topic: TopicId, message: &Message) {
+        self.cache.follow(now, topic, message);
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.cache.tick(now);
         self.wides.shrink();
+        self.sliced.shrink();
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -224,6 +238,12 @@ impl History {
                 return self.answer(reader, Ok((paging.into_page(more), cut)));
             }
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
+            Step::Slices(slices) => {
+                let listed = paging.call().filter(|_| paging.topic.is_part()).zip(paging.listed());
+                self.actions
+                    .extend(listed.map(|(call, (keys, more))| Action::Listed(call, keys, more)));
+                return self.ask_slices(at, paging, slices);
+            }
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
             Step::Locate(keys, keepers) => (Question::Locate(keys), Whom::Exactly(keepers)),
             Step::Scan if let Some(outcast) = paging.outcast => {
@@ -283,7 +303,7 @@ impl History {
         let most = if has_records { self.portion.bytes() } else { usize::MAX };
         let max_bytes = paging.budget.min(most);
         paging.asked_bytes = usize::from(has_records) * max_bytes * paging.abreast;
-        let read = Read {
+        let mut read = Read {
             origin: at.id,
             topic: paging.topic.id(),
             question,
@@ -292,6 +312,9 @@ impl History {
             have,
             rest: <_>::default(),
         };
+        if thrifty && paging.lists_on {
+            read.list_up_to(paging.max_bytes.saturating_sub(paging.bytes).max(MAX_RECORD));
+        }
         let deadline = deadline.min(paging.deadline);
         paging.asked = at.now.instant;
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
@@ -338,6 +361,9 @@ impl History {
     ) {
         let (usual, took) = (self.usual_round, at.now.instant - paging.asked);
         self.portion.on_round(paging.asked_bytes, took, &findings);
+        let is_swift = self.portion.is_quick(took) && !at.strained;
+        paging.slices =
+            (self.portion.bytes() / MAX_ANSWER).min(if is_swift { MAX_SLICES } else { 1 });
         if result.is_ok() {
             self.usual_round = took.clamp(usual.saturating_sub(ROUND_STEP), usual + ROUND_STEP);
         }

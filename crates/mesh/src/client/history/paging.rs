@@ -10,6 +10,7 @@ use super::Reader;
 use super::late::Late;
 use super::merge::Merged;
 use super::outset::Doubtful;
+use super::slices::Slice;
 use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
 use crate::wire::chapter::Signs;
 use crate::wire::cursor::{self, Cursor, Frontier, Marks};
@@ -71,6 +72,11 @@ pub struct Paging {
     pub(super) budget: usize,
     /// Only one keeper is to send records, and none that are in `cached`.
     pub(super) thrifty: bool,
+    /// The keepers are to list keys beyond the records that fit, which are then fetched in slices.
+    pub(super) lists_on: bool,
+    /// How many of those the line has been seen to bear at once.
+    pub(super) slices: usize,
+    pub(super) has_failed_slice: bool,
     /// In key order.
     pub(super) cached: Vec<Message>,
     /// Those of this round whose records have been found sound.
@@ -122,6 +128,7 @@ pub(super) enum Step {
     Scan,
     Locate(Vec<Key>, Vec<NodeId>),
     Fetch(Vec<Key>, Vec<NodeId>),
+    Slices(Vec<Slice>),
     Finish { more: bool },
 }
 
@@ -183,6 +190,9 @@ impl Paging {
             bytes: 0,
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
             thrifty: !partial,
+            lists_on: matches!(reader, Reader::User { .. }) && !partial && !wide,
+            slices: 1,
+            has_failed_slice: false,
             cached: Vec::new(),
             opened: Map::default(),
             latest,

@@ -34,6 +34,10 @@ impl Portion {
         self.bytes == MAX_RECORD
     }
 
+    pub fn is_quick(self, took: Duration) -> bool {
+        took < self.quickest + QUICK
+    }
+
     /// A round `took` so long. With those beside it, it had `asked` for so many bytes.
     pub fn on_round(&mut self, asked: usize, took: Duration, findings: &[(NodeId, Finding)]) {
         if findings.len() > 1 {
@@ -43,7 +47,7 @@ impl Portion {
             if std::mem::replace(&mut self.was_late, true) {
                 self.bytes = self.bytes.min(asked / 4).max(MAX_RECORD);
             }
-        } else if took < self.quickest + QUICK {
+        } else if self.is_quick(took) {
             let came = findings.iter().map(|it| record_bytes(&it.1)).max().unwrap_or(0);
             self.bytes = MOST.min(self.bytes + came);
             self.was_late &= came < MAX_RECORD / 2;
@@ -51,7 +55,7 @@ impl Portion {
     }
 }
 
-fn record_bytes(finding: &Finding) -> usize {
+pub fn record_bytes(finding: &Finding) -> usize {
     match &finding.found {
         Found::Page { records, .. } => records.iter().map(|it| it.bytes().len()).sum(),
         Found::Fetched(records) => records.iter().map(|it| it.0.bytes().len()).sum(),

@@ -11,7 +11,7 @@ use super::merge::{Bounds, Entry, Merged};
 use super::outset::{Doubtful, Outset};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
-use super::{Memory, PARTIAL_PATIENCE, Reader};
+use super::{Memory, PARTIAL_PATIENCE, Reader, slices};
 use crate::api::{Call, DEADLINE, Page};
 use crate::wire::cursor::{self, Cursor, Frontier, LOOK_BACK, Marks, Rewind};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
@@ -60,6 +60,16 @@ impl Paging {
         matches!(self.reader, Reader::User { ticket: None, .. })
             && !self.topic.is_part()
             && findings.iter().any(|it| it.1.has_chapters)
+    }
+
+    /// The keys that it will have once the records have come that it waits for, and whether there are more.
+    pub(super) fn listed(&self) -> Option<(Vec<Key>, bool)> {
+        let Some(Waiting::Missing(Round { merged, .. })) = self.waiting.as_deref() else {
+            return None;
+        };
+        let keys =
+            self.messages.iter().map(|it| it.key).chain(merged.entries.iter().map(|it| it.0));
+        Some((keys.collect(), merged.more))
     }
 
     pub fn call(&self) -> Option<Call> {
@@ -356,10 +366,19 @@ impl Paging {
     }
 
     fn fetch(&mut self, round: Round) -> Step {
-        let (keys, mut keepers): (Vec<_>, Vec<_>) = self.missing(&round.merged).unzip();
-        if keys.is_empty() {
+        let missing: Vec<_> = self.missing(&round.merged).collect();
+        if missing.is_empty() {
             return self.take_whole(round);
+        } else if self.lists_on {
+            let (count, bytes) = round.held();
+            let usual = bytes.checked_div(count).unwrap_or(self.budget.min(MAX_RECORD));
+            let most =
+                (self.max_bytes.saturating_sub(self.bytes + bytes)).div_ceil(MAX_ANSWER * 7 / 8);
+            let slices = slices::cut(&missing, usual, self.slices.min(most).max(1));
+            self.waiting = Some(Box::new(Waiting::Missing(round)));
+            return Step::Slices(slices);
         }
+        let (keys, mut keepers): (Vec<_>, Vec<_>) = missing.into_iter().unzip();
         keepers.sort_unstable();
         keepers.dedup();
         self.waiting = Some(Box::new(Waiting::Missing(round)));
@@ -371,18 +390,31 @@ impl Paging {
         mut round: Round,
         findings: &[(NodeId, Finding)],
     ) -> Step {
-        let entries = &mut round.merged.entries;
+        let (had, Merged { entries, lone, .. }) = (round.held().0, &mut round.merged);
         for (_, finding) in findings {
             let Found::Fetched(fetched) = &finding.found else { continue };
             self.open(fetched.iter().map(|it| &it.0));
-            for (record, _) in fetched.iter().filter(|it| self.has_opened(it.0.key())) {
+            // One keeper can make up records that do not open.
+            let is_real = |key| self.has_opened(key) || !lone.contains(&key);
+            for (record, _) in fetched.iter().filter(|it| is_real(it.0.key())) {
                 if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
                     entry.1 = Ok(record.clone());
                 }
             }
         }
-        match entries.iter().position(|it| it.1.is_err() && self.cached(it.0).is_none()) {
+        let lacking = entries.iter().position(|it| it.1.is_err() && self.cached(it.0).is_none());
+        let (count, bytes) = round.held();
+        match lacking {
             None => {}
+            // Its slices have been too few, or have not held all that they were asked for.
+            Some(whole) if self.lists_on && !self.has_failed_slice && count > had => {
+                if self.bytes + bytes < self.max_bytes || whole == 0 {
+                    return self.fetch(round);
+                }
+                round.truncate(whole)
+            }
+            // The rest is read one answer at a time.
+            Some(whole @ 1..) if std::mem::take(&mut self.lists_on) => round.truncate(whole),
             // A limit cut the answer short.
             Some(whole @ 1..) if findings.iter().any(|it| it.1.more) => round.truncate(whole),
             // Not even the first has fitted.
@@ -396,7 +428,7 @@ impl Paging {
     }
 
     fn scan_in_full(&mut self) -> Step {
-        (self.thrifty, self.listing) = (false, None);
+        (self.thrifty, self.lists_on, self.listing) = (false, false, None);
         Step::Scan
     }
 
@@ -516,6 +548,12 @@ fn only<T>(mut all: impl Iterator<Item = T>) -> Option<T> {
 }
 
 impl Round {
+    /// How many of its records have come, and their bytes.
+    fn held(&self) -> (usize, usize) {
+        let records = self.merged.entries.iter().filter_map(|it| it.1.as_ref().ok());
+        records.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes().len()))
+    }
+
     fn longer_listing(&self) -> usize {
         (LISTING_GROWTH * self.found).min(Read::most_keys(MAX_ANSWER))
     }

@@ -47,7 +47,6 @@ fn no_page_over_chapters_runs_out_of_time_even_beside_a_dead_keeper() {
 }
 
 #[test]
-#[should_panic(expected = "is slow")]
 fn a_page_over_chapters_takes_a_second_at_most() {
     let slowest = slowest_page(None);
     assert!(slowest <= SECOND, "{slowest:?} is slow");
