@@ -6,12 +6,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use base::{Instant, Key, Map, NodeId, Record, Span, Stamp, TopicId};
+use base::{Instant, Key, Map, NodeId, Record, Set, Span, Stamp, TopicId};
 use hashlink::LinkedHashMap;
 use store::{Came, Direction, Entry, Query, Scan, Stored};
 
 use super::owed::{Limits, Owed, Peal};
-use super::roster::{Roster, State};
+use super::review::{Review, Search};
+use super::roster::{Arrival, Roster, State};
 use crate::api::DEADLINE;
 use crate::wire::bell::{Answer, Heed, Watcher};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
@@ -64,17 +65,6 @@ pub struct Belfry {
     pub owed: Owed,
 }
 
-/// Goes through the log for arrivals that may not have been rung.
-#[derive(Default)]
-struct Review {
-    /// The first arrival of the pass that is under way, and where that has got to.
-    pass: Option<(Stamp, Option<Entry>)>,
-    /// That of the next.
-    next: Option<Stamp>,
-    /// It waits for the disk, or after a failure for the next tick.
-    is_waiting: bool,
-}
-
 impl Belfry {
     /// Its numbers follow `number`, which differs at each start.
     pub fn new(last_arrival: Stamp, number: u64) -> Self {
@@ -83,8 +73,10 @@ impl Belfry {
 
     fn with_room(room: Room, last_arrival: Stamp, number: u64) -> Self {
         let (rosters, weight, unread, failed, queries, tickets, turns) = Default::default();
-        let next = (last_arrival > Stamp(0)).then(|| last_arrival - RECALLED);
-        let (review, owed) = (Review { next, ..Review::default() }, Owed::new(room.owed));
+        let (mut review, owed) = (Review::default(), Owed::new(room.owed));
+        if last_arrival > Stamp(0) {
+            review.add(Search::Arrivals(last_arrival - RECALLED));
+        }
         Self {
             room,
             rosters,
@@ -121,6 +113,11 @@ impl Belfry {
             ear.told = roll.number;
             roll.arm(listener);
         }
+    }
+
+    /// Rings every armed watcher in `span`.
+    pub fn raise_alarm(&mut self, span: Span) {
+        self.review.add(Search::Watchers(span));
     }
 
     /// They have come `via` that neighbour.
@@ -218,13 +215,7 @@ impl Belfry {
                 Scan { topic, from, direction, until, had, limit: PAGE, max_bytes: MAX_ANSWER };
             (Some(position), Query::Page(scan))
         } else if self.may_review() {
-            let Review { pass, next, is_waiting } = &mut self.review;
-            let (since, after) = pass.or_else(|| Some((next.take()?, None)))?;
-            (*pass, *is_waiting) = (Some((since, after)), true);
-            (
-                None,
-                Query::Arrived { span: Span::ALL, since, after, limit: PAGE.min(self.room.unread) },
-            )
+            (None, self.review.take_query(PAGE.min(self.room.unread))?)
         } else {
             return None;
         };
@@ -262,11 +253,7 @@ impl Belfry {
     }
 
     fn may_review(&self) -> bool {
-        let Review { pass, next, is_waiting } = self.review;
-        (pass.is_some() || next.is_some())
-            && !is_waiting
-            && self.unread.is_empty()
-            && self.failed.is_empty()
+        self.review.has_query() && self.unread.is_empty() && self.failed.is_empty()
     }
 
     fn on_watcher(&mut self, now: Instant, watcher: Watcher, came: Came) {
@@ -291,20 +278,22 @@ impl Belfry {
     }
 
     fn on_arrival(&mut self, now: Instant, Entry { topic, key }: Entry, arrived: Stamp) {
-        let position = topic.prefix();
-        if topic.is_watchers() {
-            return;
+        if !topic.is_watchers()
+            && !self.on_news(now, topic.prefix(), Some((arrived, Print::of(key), topic)))
+        {
+            self.review.add(Search::Arrivals(arrived));
         }
+    }
+
+    /// With no `arrival`, it is for all watchers at `position`. Returns false if there is no room to find them.
+    fn on_news(&mut self, now: Instant, position: u64, arrival: Option<Arrival>) -> bool {
         let is_old = |it: &Roster| now - it.made > ROSTER_LIFE || it.shed.is_some();
         if self.rosters.get(&position).is_some_and(|it| it.reached.is_none() && is_old(it)) {
             self.evict(now, position);
         }
         let roster = match self.rosters.to_back(&position) {
             Some(roster) => roster,
-            None if self.unread.len() + self.failed.len() >= self.room.unread => {
-                self.review.next = Some(self.review.next.map_or(arrived, |it| it.min(arrived)));
-                return;
-            }
+            None if self.unread.len() + self.failed.len() >= self.room.unread => return false,
             None => {
                 let roster = Roster::new(now);
                 self.weight += roster.weight();
@@ -313,10 +302,11 @@ impl Belfry {
             }
         };
         self.number += 1;
-        roster.news.note((self.number, now), (arrived, Print::of(key), topic));
-        let concerned = roster.concerned(topic);
+        roster.news.note((self.number, now), arrival);
+        let concerned = roster.concerned(arrival.map(|it| it.2));
         concerned.iter().for_each(|it| roster.rolls[it].number = self.number);
         concerned.into_iter().for_each(|it| self.ring(now, it));
+        true
     }
 
     fn on_page(
@@ -343,17 +333,18 @@ impl Belfry {
     }
 
     fn on_reviewed(&mut self, now: Instant, entries: &[(Entry, Stamp)], more: bool) {
+        let last = entries.last().filter(|_| more).map(|it| it.0);
+        let reached = last.map(|it| it.topic.prefix());
+        if let Some(Search::Watchers(_)) = self.review.search() {
+            let watched = entries.iter().map(|it| it.0.topic).filter(|it| it.is_watchers());
+            let positions: Set<_> = watched.map(|it| it.prefix()).chain(reached).collect();
+            positions.into_iter().for_each(|it| _ = self.on_news(now, it, None));
+            return self.review.go_on(last, true);
+        }
         entries.iter().for_each(|&(entry, arrived)| self.on_arrival(now, entry, arrived));
-        let last = entries.last().filter(|_| more).map(|&(entry, _)| {
-            let roster = self.rosters.get(&entry.topic.prefix());
-            let is_unwatched = entry.topic.is_watchers()
-                || roster
-                    .is_some_and(|it| it.reached.is_none() && it.shed.is_none() && it.len == 0);
-            if is_unwatched { Entry { key: Key::MAX, ..entry } } else { entry }
-        });
-        let Review { pass, is_waiting, .. } = &mut self.review;
-        (*pass, *is_waiting) =
-            (pass.zip(last).map(|((since, _), last)| (since, Some(last))), false);
+        let is_unwatched = |it: &Roster| it.reached.is_none() && it.shed.is_none() && it.len == 0;
+        let roster = reached.and_then(|it| self.rosters.get(&it));
+        self.review.go_on(last, roster.is_some_and(|it| is_unwatched(it)));
     }
 
     /// Rings those of the topic's watchers that have news, as far as it is their turn.

@@ -5,7 +5,9 @@
 //! listener read. After any call that takes `&mut self`, drain [`Bells::poll`].
 
 mod belfry;
+mod outages;
 mod owed;
+mod review;
 mod roster;
 mod ways;
 
@@ -19,6 +21,7 @@ use membership::{Abilities, Directory};
 use store::{Direction, Query, StoreError};
 
 use self::belfry::Belfry;
+use self::outages::Outages;
 use crate::link::Links;
 use crate::machine::LinkId;
 use crate::transfer::{Service, Transfer};
@@ -73,6 +76,7 @@ pub enum Action {
 pub struct Bells {
     /// A store's side.
     belfry: Option<Box<Belfry>>,
+    outages: Outages,
     /// The number of each keeper's last bell for a topic.
     heard: LruCache<(TopicId, NodeId), u64>,
     /// Those that have yet to leave, and the nonce of this node's last request before the first of them.
@@ -85,8 +89,8 @@ impl Bells {
     /// A store gives the highest arrival on its disk.
     pub fn new(last_arrival: Option<Stamp>, mut rng: fastrand::Rng) -> Self {
         let belfry = last_arrival.map(|it| Box::new(Belfry::new(it, rng.u64(..1 << 62))));
-        let (answers, actions) = Default::default();
-        Self { belfry, heard: LruCache::new(MAX_HEARD), answers, rng, actions }
+        let (outages, answers, actions) = Default::default();
+        Self { belfry, outages, heard: LruCache::new(MAX_HEARD), answers, rng, actions }
     }
 
     /// The record that has `topic`'s keepers ring this node, once it is published.
@@ -163,8 +167,10 @@ impl Bells {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self) {
-        self.belfry.iter_mut().for_each(|belfry| belfry.tick());
+    pub fn tick(&mut self, cx: &Context, fellows: &[NodeId]) {
+        let Some(belfry) = &mut self.belfry else { return };
+        belfry.tick();
+        self.outages.tick(cx, fellows).into_iter().for_each(|span| belfry.raise_alarm(span));
     }
 
     /// Whether [`Bells::poll`] has nothing.

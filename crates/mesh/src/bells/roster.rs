@@ -13,6 +13,8 @@ use crate::wire::frame::{Print, ShortId};
 const TURN: usize = 64;
 const TURN_GAP: Duration = Duration::from_millis(32);
 
+pub type Arrival = (Stamp, Print, TopicId);
+
 /// A topic shares its position with its contents, and with whatever id somebody makes up.
 pub struct Roster {
     pub rolls: Map<TopicId, Roll>,
@@ -33,7 +35,7 @@ pub struct News {
     pub number: u64,
     pub at: Instant,
     /// Oldest first.
-    latest: ArrayVec<(Stamp, Print, TopicId), MAX_NAMED>,
+    latest: ArrayVec<Arrival, MAX_NAMED>,
     /// The last arrival that has made way there.
     forgotten: Stamp,
 }
@@ -93,18 +95,23 @@ impl Roster {
     }
 
     /// The topics that an arrival in `topic` is news for. A pointer is that for every one, since later
-    /// messages may go to its chapter.
-    pub fn concerned(&self, topic: TopicId) -> Vec<TopicId> {
-        match topic.is_contents() {
-            true => self.rolls.keys().copied().collect(),
-            false => self.rolls.contains_key(&topic).then_some(topic).into_iter().collect(),
+    /// messages may go to its chapter. So is an alarm.
+    pub fn concerned(&self, topic: Option<TopicId>) -> Vec<TopicId> {
+        match topic.filter(|it| !it.is_contents()) {
+            Some(topic) => self.rolls.contains_key(&topic).then_some(topic).into_iter().collect(),
+            None => self.rolls.keys().copied().collect(),
         }
     }
 }
 
 impl News {
-    pub fn note(&mut self, (number, at): (u64, Instant), arrival: (Stamp, Print, TopicId)) {
+    /// Without an `arrival`, bells name none until the next.
+    pub fn note(&mut self, (number, at): (u64, Instant), arrival: Option<Arrival>) {
         (self.number, self.at) = (number, at);
+        let Some(arrival) = arrival else {
+            return self.forgotten =
+                self.latest.drain(..).fold(self.forgotten, |last, it| last.max(it.0));
+        };
         if self.latest.is_full() {
             self.forgotten = self.forgotten.max(self.latest.remove(0).0);
         }

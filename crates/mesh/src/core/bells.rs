@@ -33,6 +33,12 @@ impl Core {
         true
     }
 
+    pub(super) fn bells_tick(&mut self) {
+        let fellows: Vec<_> = self.keeper_wants().collect();
+        let (bells, cx) = &mut self.bells();
+        bells.tick(cx, &fellows);
+    }
+
     pub(super) fn on_parcel(&mut self, link: LinkId, parcel: Box<Parcel>) {
         let (bells, cx) = &mut self.bells();
         bells.handle_parcel(cx, link, parcel);

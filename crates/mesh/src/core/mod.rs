@@ -408,7 +408,7 @@ impl Core {
             self.saves_tick();
             self.keeper_tick();
             self.streams_tick();
-            self.bells.tick();
+            self.bells_tick();
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
             self.order_tick();

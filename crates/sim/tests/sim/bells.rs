@@ -248,6 +248,43 @@ fn a_watcher_that_two_homes_missed_is_rung_though_the_third_keeps_quiet() {
 }
 
 #[test]
+fn keepers_that_long_lack_a_quorum_ring_all_their_watchers_once_and_those_on_a_small_side_none() {
+    for settings in [Settings::default(), with_cells(1), with_cells(2)] {
+        let mut net = Net::new(settings, 0);
+        let topics = Vec::from_iter((0..40).map(topic));
+        topics.iter().for_each(|it| net.watch(it));
+        (0..100).for_each(|_| net.publish(&topics[0]).unwrap());
+        let (homes, directory) =
+            (&net.keepers(&topics[0])[..3], &net.world.setup(Node(0)).directory);
+        let ids: Vec<_> = homes.iter().map(|it| net.world.id(*it)).collect();
+        let is_apart = |store: &Node| {
+            let id = net.world.id(*store);
+            directory.groups_of(&id).flat_map(|it| &it.keepers).all(|it| !ids.contains(it))
+        };
+        let lone = net.world.stores().into_iter().find(is_apart);
+        let away: Vec<_> = homes.iter().copied().chain(lone).collect();
+        net.world.run_for(10 * SECOND);
+        net.rings.lock().unwrap().clear();
+        let cut = net.world.partition(&away, Blocks::Both);
+        net.world.run_for(29 * SECOND);
+        // Repair may copy some of the first topic's messages, which rings too.
+        net.rings.lock().unwrap().retain(|it| it.2 != topics[0].id());
+        assert!(net.rings.lock().unwrap().is_empty());
+        net.world.run_for(16 * SECOND);
+        let is_out =
+            |it: &&Topic| net.keepers(it).iter().filter(|it| away.contains(it)).count() >= 3;
+        let (out, sound): (Vec<_>, Vec<_>) = topics.iter().partition(is_out);
+        assert!(out.iter().all(|it| net.has_rung(it)));
+        net.world.run_for(60 * SECOND);
+        let rung = net.rings.lock().unwrap().len();
+        assert!(rung <= 3 * out.len() * net.listeners.len());
+        net.world.heal(cut);
+        net.world.run_for(30 * SECOND);
+        assert!(sound.iter().all(|it| net.rung(it).iter().all(Vec::is_empty)));
+    }
+}
+
+#[test]
 fn a_watcher_that_has_expired_is_no_missed_message() {
     let mut net = Net::new(Settings { retention: 60 * SECOND, ..Settings::default() }, 0);
     let reader = net.listeners[0];

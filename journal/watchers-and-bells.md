@@ -1,0 +1,77 @@
+# Keepers ring for watchers
+
+**Problem.** Each subscription had state at a root and four witnesses, so the work after a fault grew with subscriptions and not with messages.
+In the simulator an outage added 95 packets a publish with the active ones, and 222 with a month's quiet ones. This entry is about the keepers' half of the remedy. [The manual](../docs/internals/bells.md) says what it does.
+
+The plan was a watcher with four proofs, kept on all five keepers by repair, with an address, a table at each keeper, and snoozes beside a live feed. Most of that changed.
+
+## Three proofs, and repair as it is
+
+A message is on three keepers and a watcher on four, so two have both, and one may lie. That was the reason for four proofs. But repair compares sums over whole spans, and spares take no part.
+Keeping watchers on all five would have needed a second kind of comparison.
+
+It is not needed. The acting homes fetch every message and every watcher, so both meet on three of them. One rule closes the gap: a watcher that comes as a copy is rung if its topic has had a message lately.
+`a_watcher_that_two_homes_missed…` has the worst case, in which the only keeper with both keeps quiet.
+
+So three proofs acknowledge a watcher, and a node can subscribe with two keepers down. A fourth keeper is asked too, since that spare takes a dead home's messages.
+
+## No table
+
+| where the watchers are looked up | why not |
+|---|---|
+| all in memory, with a quota for each operator | A copy does not say who paid for it. A watcher that is refused or dropped for room is silent. |
+| a filter of the watched topics, in front of the log | It needs a new part in the index files. |
+| **the log, with a cache of the topics that have messages** | It costs one query for a topic's first message in six hours. |
+
+The disk is then the only room, and allowances already share that. A month's 11 million watchers on 6,000 stores are 7,300 each, with four copies. With a renewal each week and 30 days' retention, they take about 6 MB a store, by arithmetic.
+
+Every bound in memory has a way out that loses nothing: the log is searched again, or one bell stands for all of a listener's topics.
+A seeded test runs a keeper with room for 40 watchers and 40 bells through 300 runs of lost bells, failed queries and restarts.
+
+**A watcher names its whole topic.** At first one watcher stood for all ids at its position, so that it covered the topic's contents too. Then anybody could ring a crowd again and again with made-up ids.
+Now only a pointer rings across ids, and only keepers can write one.
+
+**An expired watcher would have been an expired message.** Notes of expiry go by position, so every quiet topic's readers would have heard `expired` after a month. The log now leaves watchers out of them.
+
+## No address
+
+A stored address is wrong behind NAT, and after every change each of a node's watchers would have to be written again. Routing by id needs nothing: the keepers of a node's own position are linked to it.
+That is three hops, and two with the entries that a watcher names as hints. Sending bells as bare datagrams was not built.
+
+**Wrong guess.** That a keeper with a link to one of those should always use it. If that store dropped bells, every repeat died there. A test with six such stores among 40 found it, and every fourth try now goes through any neighbour.
+
+## No snooze
+
+By arithmetic, at 40,000 nodes a keeper would ring a subscriber with a live feed 1.1 times a publish, at one bell a minute. A bell and its answer take about seven packets over links.
+
+| beside a live feed | packets a publish |
+|---|---|
+| three homes ring once a minute | 23 |
+| one does, and the others once in ten minutes | 10.5 |
+| the same, and the one expects no answer | 8 |
+| tips, as they are | about 4 |
+
+The model that the plan came from had counted two packets for a bell. So a subscriber with a feed says `Stop` and keeps its tips, and snoozes were not built.
+
+A stop needs no frame to end it: a forward read does, which whoever drops a feed makes anyway. An answer carries its node's latest nonce, so a stop that such a read has overtaken does not count.
+
+## Repeats do not end after ten minutes
+
+A node that is cut off from one group, and hears the rest, would then miss a message in silence. Repeats slow down to a sixteenth of the silence instead: about 220 in a day, where ten minutes at 8 s would be 77.
+
+## Knowing that a quiet stream is held up
+
+A listener on the large side of a partition cannot see that three keepers of a far topic are on the other. Asking every cell each 20 s would take 26 packets a publish.
+
+The keepers that stay on its side know for free, since fellows watch each other. They ring the span's watchers after 30 s, and the reads that follow fail.
+A shorter wait would have every watcher of those groups read during brief faults: with a tenth of the stores away, 0.9% of the groups lack three.
+
+Nobody rings if the keepers that hold the watcher are all on the far side. With a tenth away, that is one in a hundred of those groups, or one in twelve once changes of group have left it on the homes alone.
+On the small side of a partition the keepers stay silent, or nearly all their watchers would read after the heal. A keeper judges that by its other fellows.
+So four neighbours on the ring that are cut off together can ring in vain, which costs each of their watchers one read.
+
+## Left to do
+
+- A keeper forgets who has said `Stop` when it restarts, and rings again for its last ten minutes. Saving the oldest unanswered arrival would spare most of that.
+- Each store's flag is a record of its own in the directory, beside its listing.
+- A full store takes no watcher, nor does one where the operator's allowance is spent.
