@@ -13,6 +13,9 @@ Keeping watchers on all five would have needed a second kind of comparison.
 It is not needed. The acting homes fetch every message and every watcher, so both meet on three of them. One rule closes the gap: a watcher that comes as a copy is rung if its topic has had a message lately.
 `a_watcher_that_two_homes_missed…` has the worst case, in which the only keeper with both keeps quiet.
 
+The opposite case was missed at first. The watcher is on the homes, two of which are down, and the message goes to the third and both spares. When the two return, their copies are settled and dated back, and those did not ring.
+So the third home's word was the only one. Such a copy now rings up to an age of one hour, by when the spares have the watchers.
+
 So three proofs acknowledge a watcher, and a node can subscribe with two keepers down. A fourth keeper is asked too, since that spare takes a dead home's messages.
 
 ## No table

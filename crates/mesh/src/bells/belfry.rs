@@ -19,6 +19,8 @@ use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 
 /// After a start, it rings again for what arrived this long before its last arrival.
 const RECALLED: Duration = Duration::from_secs(600);
+/// A copy rings even if it is settled, up to this age. The spares that took it may lack the watchers.
+const RECENT: Duration = Duration::from_secs(3600);
 /// A roster is dropped after this time, so that its expired watchers go.
 const ROSTER_LIFE: Duration = Duration::from_secs(6 * 3600);
 /// Rosters that the disk reads at once.
@@ -92,10 +94,11 @@ impl Belfry {
         }
     }
 
-    pub fn on_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
+    /// The arrival clock shows `clock`.
+    pub fn on_stored(&mut self, (now, clock): (Instant, Stamp), record: &Record, arrived: Stamp) {
         if let Some(watcher) = Watcher::of(record) {
             self.on_watcher(now, watcher, Came::of(arrived));
-        } else if Came::of(arrived) != Came::Backdated {
+        } else if Came::of(arrived) != Came::Backdated || clock - arrived < RECENT {
             self.on_arrival(now, Entry { topic: record.topic(), key: record.key() }, arrived);
         }
     }

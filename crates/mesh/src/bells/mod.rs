@@ -138,7 +138,8 @@ impl Bells {
         wanted.into_iter().for_each(|(listener, topic)| belfry.rearm(now, listener, topic, nonce));
     }
 
-    pub fn handle_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
+    /// `now` comes with the arrival clock.
+    pub fn handle_stored(&mut self, now: (Instant, Stamp), record: &Record, arrived: Stamp) {
         self.belfry.iter_mut().for_each(|belfry| belfry.on_stored(now, record, arrived));
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{NodeId, Refusal, TopicId};
+use base::{NodeId, Record, Refusal, Stamp, TopicId};
 use store::{Answer, StoreError};
 
 use super::Core;
@@ -42,6 +42,12 @@ impl Core {
     pub(super) fn on_parcel(&mut self, link: LinkId, parcel: Box<Parcel>) {
         let (bells, cx) = &mut self.bells();
         bells.handle_parcel(cx, link, parcel);
+    }
+
+    pub(super) fn bells_on_stored(&mut self, record: &Record, arrived: Stamp) {
+        let now = self.now.instant;
+        let clock = self.keeper.as_ref().map_or(arrived, |it| it.clock(now));
+        self.bells.handle_stored((now, clock), record, arrived);
     }
 
     pub(super) fn bells_on_answer(&mut self, ticket: u64, answer: Result<Answer, StoreError>) {

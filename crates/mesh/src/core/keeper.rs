@@ -88,7 +88,7 @@ impl Core {
             Action::Stored { record, arrived } => {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, &record, arrived);
-                self.bells.handle_stored(self.now.instant, &record, arrived);
+                self.bells_on_stored(&record, arrived);
             }
             Action::Alarm(alarm) => {
                 let (chapters, cx) = self.chapters();

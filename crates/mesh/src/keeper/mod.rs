@@ -399,6 +399,11 @@ impl Keeper {
         self.look_up(Lookup::Caller(caller), query);
     }
 
+    /// The arrival clock.
+    pub fn clock(&self, now: Instant) -> Stamp {
+        self.writes.clock(now)
+    }
+
     /// A date that has surely come.
     pub fn today(&self) -> Stamp {
         self.retention.expiry().now

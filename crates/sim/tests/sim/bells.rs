@@ -43,6 +43,14 @@ impl Filter for Listener {
     }
 }
 
+fn listening(rings: &Rings) -> sim::Build {
+    let rings = rings.clone();
+    Arc::new(move |setup, now| {
+        let listener = Listener { identity: setup.identity.clone(), rings: rings.clone() };
+        filter(Box::new(Core::new(setup, now)), listener)
+    })
+}
+
 /// Sends no bell, its own or another's.
 struct Mute;
 
@@ -66,15 +74,7 @@ impl Net {
         let (mut world, rings) = (World::new(settings), Rings::default());
         let listeners = world.relays().split_off(1);
         for &node in &listeners {
-            let rings = rings.clone();
-            world.set_build(
-                node,
-                Arc::new(move |setup, now| {
-                    let listener =
-                        Listener { identity: setup.identity.clone(), rings: rings.clone() };
-                    filter(Box::new(Core::new(setup, now)), listener)
-                }),
-            );
+            world.set_build(node, listening(&rings));
         }
         for node in world.stores().into_iter().take(mutes) {
             world.set_build(
@@ -245,6 +245,78 @@ fn a_watcher_that_two_homes_missed_is_rung_though_the_third_keeps_quiet() {
         net.world.run_for(10 * SECOND);
         assert!(net.has_rung(&topic), "seed {seed}");
     }
+}
+
+/// The other way round, and the spares have had no time to stand in.
+#[test]
+fn a_message_that_two_homes_missed_is_rung_though_the_third_keeps_quiet() {
+    for seed in 0..4 {
+        let replica = replica::Config { repair_after: 120 * SECOND, ..<_>::default() };
+        let mut net = Net::new(Settings { replica, ..lossy(seed, 5, 3) }, 1);
+        let topic = (0..).map(topic).find(|it| net.keepers(it)[0] == Node(0)).unwrap();
+        let keepers = net.keepers(&topic);
+        keepers[3..].iter().for_each(|&spare| net.world.stop(spare));
+        net.watch(&topic);
+        keepers[3..].iter().for_each(|&spare| net.world.start(spare));
+        net.world.run_for(10 * SECOND);
+        let cut = net.world.partition(&keepers[1..3], Blocks::Both);
+        net.publish(&topic).unwrap();
+        net.world.run_for(25 * SECOND);
+        assert!(!net.has_rung(&topic), "seed {seed}");
+        net.world.heal(cut);
+        net.world.run_for(30 * SECOND);
+        assert!(net.has_rung(&topic), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_listener_is_rung_at_a_new_address_at_which_nobody_can_dial_it() {
+    let mut net = Net::new(with_cells(3), 0);
+    net.watch(&topic(0));
+    for node in std::mem::take(&mut net.listeners).into_iter().take(6) {
+        net.world.stop(node);
+        let moved = net.world.add_twin(node, true);
+        net.world.setup_mut(moved).address = None;
+        net.world.set_build(moved, listening(&net.rings));
+        net.world.start(moved);
+        net.listeners.push(moved);
+    }
+    net.world.run_for(10 * SECOND);
+    net.publish(&topic(0)).unwrap();
+    net.world.run_for(2 * SECOND);
+    assert!(net.has_rung(&topic(0)));
+}
+
+#[test]
+fn bells_go_round_relays_of_the_last_release() {
+    /// It has no flags, and skips the frame.
+    struct Older;
+    impl Filter for Older {
+        fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+            assert!(!matches!(input, Input::Frame { frame: Frame::Bell(_), .. }));
+            pass.inward(input);
+        }
+
+        fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+            if let Output::Send { frame: Frame::Hello(hello), .. } = &mut output {
+                hello.software.abilities = <_>::default();
+            }
+            pass.outward(output);
+        }
+    }
+    let mut net = Net::new(Settings { cells: Some(8), ..lossy(4, 24, 80) }, 0);
+    for node in net.listeners.split_off(8) {
+        net.world.stop(node);
+        net.world
+            .set_build(node, Arc::new(|setup, now| filter(Box::new(Core::new(setup, now)), Older)));
+        net.world.start(node);
+    }
+    net.world.run_for(15 * SECOND);
+    let topics = Vec::from_iter((0..8).map(topic));
+    topics.iter().for_each(|it| net.watch(it));
+    topics.iter().for_each(|it| net.publish(it).unwrap());
+    net.world.run_for(4 * SECOND);
+    assert!(topics.iter().all(|it| net.has_rung(it)));
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Rig {
         self.clock.0 += 8;
         let (record, arrived) =
             (make(self.clock), Stamp(self.clock.0 + 6 * u64::from(came == Came::Copied)));
-        self.belfry.on_stored(self.now, &record, arrived);
+        self.belfry.on_stored((self.now, self.clock), &record, arrived);
         let entry = Entry { topic: record.topic(), key: record.key() };
         self.log.insert(entry, Stored { record, arrived, stored_at: arrived });
         self.drain();
