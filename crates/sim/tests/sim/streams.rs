@@ -402,20 +402,33 @@ fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
     read_often(lossy(7, 5, 2), 39_000);
 }
 
-fn read_often(settings: Settings, most_bytes: u64) {
-    let mut world = World::running(settings);
-    // Stores that have just started say much.
-    world.run_for(5 * SECOND);
+/// Counts the bytes of all that comes in answer to reads.
+struct Answers(Arc<Mutex<usize>>);
+
+impl Filter for Answers {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::Frame { frame: frame @ Frame::Done { .. }, .. } = &input {
+            *self.0.lock().unwrap() += base::codec::encoded_len(frame);
+        }
+        pass.inward(input);
+    }
+}
+
+fn read_often(settings: Settings, most_bytes: usize) {
+    let (mut world, bytes) = (World::new(settings), Arc::<Mutex<usize>>::default());
     let (writer, reader) = (world.relays()[0], world.relays()[1]);
-    let sent_by_stores =
-        |world: &World| world.stores().into_iter().map(|it| world.traffic(it).bytes).sum::<u64>();
+    let counted = bytes.clone();
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Answers(counted.clone()));
+    world.set_build(reader, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(5 * SECOND);
     let mut sent = Vec::new();
     for turn in 0..30 {
         sent.push(world.publish(writer, &topic(0), &[b'x'; 10_000]).unwrap().0);
-        let before = sent_by_stores(&world);
         let page = world.page(reader, &topic(0), Start::Latest, 4).unwrap();
         assert_eq!(ids(&page.messages), sent[sent.len().saturating_sub(4)..]);
-        assert!(turn < 2 || sent_by_stores(&world) - before < most_bytes);
+        assert!(std::mem::take(&mut *bytes.lock().unwrap()) < most_bytes || turn < 2);
     }
 }
 
