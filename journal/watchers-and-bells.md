@@ -42,6 +42,7 @@ A stored address is wrong behind NAT, and after every change each of a node's wa
 That is three hops, and two with the entries that a watcher names as hints. Sending bells as bare datagrams was not built.
 
 **Wrong guess.** That a keeper with a link to one of those should always use it. If that store dropped bells, every repeat died there. A test with six such stores among 40 found it, and every fourth try now goes through any neighbour.
+The same test then found that five keepers are too few for the last hop, so half the tries take any store of the cell.
 
 ## No snooze
 

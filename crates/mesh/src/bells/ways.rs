@@ -1,8 +1,8 @@
 //! The way to a node, by its id alone.
 //!
-//! A node is linked to the keepers of its own position, its *custodians*, and so is every node of its
-//! cell. So any node is three hops away: an entry, a custodian, and the node. That holds behind NAT and
-//! after a change of address. Through one of the node's own entries it is two.
+//! All nodes of a cell are linked to its stores, which include each one's *custodians*: the keepers of its
+//! own position. So any node is three hops away: an entry, a store, and the node. That holds behind NAT
+//! and after a change of address. Through one of the node's own entries it is two.
 
 use base::NodeId;
 use membership::Abilities;
@@ -50,9 +50,11 @@ pub fn first(
 
 /// The next hop of a parcel that has come over `from`.
 pub fn onward(cx: &Context, rng: &mut fastrand::Rng, to: &NodeId, from: LinkId) -> Option<LinkId> {
-    // If a custodian has no link to the node, that is most likely down.
-    let is_custodian = || custodians(cx, to).contains(&cx.identity.id());
-    direct(cx, to).or_else(|| (!is_custodian()).then(|| by_position(cx, rng, to, Some(from)))?)
+    // If a store of its cell has no link to the node, that is most likely down.
+    let (me, position) = (cx.identity.id(), cx.directory.position_of(to));
+    let is_near = cx.directory.live_store(&me).is_some() && cx.links.is_beside(position)
+        || cx.directory.group(position).keepers.contains(&me);
+    direct(cx, to).or_else(|| (!is_near).then(|| by_position(cx, rng, to, Some(from)))?)
 }
 
 fn by_position(
@@ -61,16 +63,17 @@ fn by_position(
     to: &NodeId,
     avoid: Option<LinkId>,
 ) -> Option<LinkId> {
+    let position = cx.directory.position_of(to);
     let is_new = |id: LinkId| Some(id) != avoid && cx.links[id].peer != *to;
-    let near = custodians(cx, to).iter().filter_map(|it| relay(cx, it.into()));
+    // Its custodians are surely in its cell, whatever its grid. But they are few, and may all drop it.
+    let is_wide = cx.links.is_beside(position) && rng.bool();
+    let stores = cx.directory.group(position).keepers.iter().filter(|_| !is_wide);
+    let stores = stores.chain(cx.links.keepers().iter().take_while(|_| is_wide));
+    let near = stores.filter_map(|it| relay(cx, it.into()));
     rng.choice(near.filter(|&id| is_new(id)).collect::<Vec<_>>()).or_else(|| {
         let weigh = |id, link: &Link| (is_new(id) && relays(cx, id, link)).then(|| rng.f32() / 2.0);
-        Some(cx.links.next_hop(cx.directory.position_of(to), 2, weigh)?.0)
+        Some(cx.links.next_hop(position, 2, weigh)?.0)
     })
-}
-
-fn custodians<'a>(cx: &Context<'a>, node: &NodeId) -> &'a [NodeId] {
-    &cx.directory.group(cx.directory.position_of(node)).keepers
 }
 
 /// A link of any role will do for the last hop.
