@@ -692,6 +692,7 @@ These describe the commit that they name. [Scale](../docs/scale.md) and [Perform
 - [Real machines against imitated ones](fifty-real-machines.md)
 - [What grows with the network](what-grows-with-the-network.md)
 - [What quiet subscriptions and full pages cost](what-quiet-topics-cost.md)
+- [What chapters cost a month-old network, and what readers who follow save](what-chapters-and-followers-cost.md)
 - [Changes of group at a store's real size](changes-with-fifteen-gigabytes.md)
 - [Why three nodes do not reach five times NATS](a-flat-profile.md)
 - [Why a publish does not take half the CPU](half-the-cpu.md)
