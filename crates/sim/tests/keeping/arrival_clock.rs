@@ -199,16 +199,19 @@ fn step(mut world: World) -> (World, Start) {
 
 #[test]
 fn a_keeper_that_steps_the_clock_hides_nothing_and_has_no_copy_kept_for_ever() {
-    let (mut world, start) = stepped();
-    for store in (1..5).map(Node) {
-        world.kill(store);
-        world.swap_disk(store, Disk::default());
-        world.start(store);
-        world.run_for(30 * SECOND);
-        let last = world.status(store).store.unwrap().log.last_stored;
-        assert!(last < EPOCH + 31 * DAY, "it is dated {:?} ahead", last - EPOCH);
+    for seed in 0..8 {
+        let (mut world, start) =
+            step(World::running(Settings { seed, relays: 1, ..Settings::default() }));
+        for store in (1..5).map(Node) {
+            world.kill(store);
+            world.swap_disk(store, Disk::default());
+            world.start(store);
+            world.run_for(30 * SECOND);
+            let last = world.status(store).store.unwrap().log.last_stored;
+            assert!(last < EPOCH + 31 * DAY, "it is dated {:?} ahead", last - EPOCH);
+        }
+        assert_eq!(world.page(Node(5), &topic(0), start, 10).unwrap().messages.len(), 1);
     }
-    assert_eq!(world.page(Node(5), &topic(0), start, 10).unwrap().messages.len(), 1);
 }
 
 #[test]
