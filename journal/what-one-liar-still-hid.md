@@ -14,5 +14,20 @@ Those below were read from traces. The first fits the old sighting, which cannot
 
 **Wrong at first:** to doubt a mark that lies far ahead of all others. On a quiet topic the root's does, honestly, for the 10 s after a message.
 
-**Left.** The last fix only narrows its window: in 52005331 the first try waited for the CPU, which no keeper sees. A new stream's first second is the same kind.
-Marking a retry in its arrival would end both, on paper. But a mark takes a whole byte and moves the arrival clock by up to 256 µs, so any member could speed that clock up by calling its publishes retries.
+## A retry says that it is one
+
+That last fix only narrows its window: in 52005331 the first try waited for the CPU, which no keeper sees. A retry waits 5.5 s from the *failure*, and a failed try can arrive at any time.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| wait longer | It moves the edge, and a retry has only 8 s. |
+| a keeper refuses a retry until 5 s after the last arrival | Spares take it, and the homes then vouch that it was read. |
+| mark it in the arrival's last byte, like an echo | Each mark moves the clock by up to 256 µs, so any member could speed that up. |
+| **mark it in the last three bits, odd and even tries apart** | Chosen. A keeper gives it a new arrival however soon it comes, and no keeper's word on another try hides it. |
+
+Those bits were once rejected since 0.4.0 fills them at random. But a keeper judges only the arrivals that it makes, and its answers now say that they are marked.
+`readers_get_a_retry_that_comes_just_after_the_try_that_failed` missed it in the page and in the stream before.
+
+**Cost.** Three bytes in a retry's request, and one in each answer. An origin remembers failures for a minute. Beside a keeper of 0.4.0, a cursor may repeat a retry.
+
+**Left.** A stream heeds only its root's marks, and still takes a retry within its own first second for the try that went by. That fits 53007635 and perhaps 53005115, which were not traced further.

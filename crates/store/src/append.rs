@@ -13,7 +13,7 @@ use crate::row::Row;
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
 use crate::{
     Added, Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, Synced,
-    follows_copy, frame,
+    follows_copy, frame, is_another_try,
 };
 
 /// Bounds the memory of a segment of tiny records.
@@ -122,7 +122,10 @@ impl Store {
                 // The old frame goes with its segment, so a later date needs the record again.
                 Some((_, date)) if !copy && stored_at - date > expiry.renewal() => whole,
                 Some((last, date))
-                    if !copy && (arrived - last > REARRIVAL || follows_copy(last, arrived)) =>
+                    if !copy
+                        && (arrived - last > REARRIVAL
+                            || follows_copy(last, arrived)
+                            || is_another_try(last, arrived)) =>
                 {
                     (Added::Arrival, date, frame::REARRIVAL_FRAME)
                 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Outline;
 
 /// A published message that is already held gains a new arrival if its last is older than this,
-/// or if it [follows a copy](follows_copy).
+/// if it [follows a copy](follows_copy), or if it [is another try](is_another_try).
 pub const REARRIVAL: Duration = Duration::from_secs(5);
 
 /// How a message came, which the last three bits of its arrival say.
@@ -42,6 +42,22 @@ impl Came {
 pub fn follows_copy(last: Stamp, arrived: Stamp) -> bool {
     let was_repaired = Came::of(last) == Came::Copied || is_echo(last) && !is_echo(arrived);
     was_repaired && Came::of(arrived) == Came::Published && arrived > last
+}
+
+/// Which retry the publish with this arrival was, by its sender's word: 1 for an odd one, 2 for an even one,
+/// and otherwise 0. The publishes of 0.4.0 end in any bits.
+pub fn retry_of(arrival: Stamp) -> u8 {
+    match arrival.0 % 8 {
+        3 => 1,
+        4 => 2,
+        _ => 0,
+    }
+}
+
+/// Whether `arrived` is that of a retry, and `last` of an earlier try. A failed one can come at any time,
+/// so the two may be close.
+pub fn is_another_try(last: Stamp, arrived: Stamp) -> bool {
+    retry_of(arrived) != 0 && retry_of(arrived) != retry_of(last) && arrived > last
 }
 
 /// Whether a keeper has let its own copy of a publish arrive anew, with no try behind that. A whole byte

@@ -437,8 +437,8 @@ impl Client {
 
     fn start_publish(&mut self, cx: &mut Context, publish: Publish, deadline: Instant) {
         let Publish { calls, bundle, lane } = publish;
-        let task =
-            Task { gated: true, ..Task::new(Work::Store(bundle), Whom::Any, lane, deadline) };
+        let work = Work::Store(self.retries.mark(bundle));
+        let task = Task { gated: true, ..Task::new(work, Whom::Any, lane, deadline) };
         self.errands.start(cx, Purpose::Publish(calls), task);
     }
 
@@ -455,7 +455,8 @@ impl Client {
         while let Some(next) = self.retries.take_follower(cx.net.now, call, &mut add) {
             calls.push(next);
         }
-        let task = self.task(cx, Work::Store(records.finish()), Whom::Any, deadline, Some(call));
+        let work = Work::Store(self.retries.mark(records.finish()));
+        let task = self.task(cx, work, Whom::Any, deadline, Some(call));
         self.errands.start(cx, Purpose::Retry(calls, cut_short), Task { gated: true, ..task });
     }
 

@@ -1,7 +1,8 @@
 //! A retry waits until it can arrive anew.
 //!
 //! Keepers and streams take tries within [`REARRIVAL`] for one. A stream that began between a failed
-//! try and such a retry would never get the message.
+//! try and such a retry would never get the message. A failed try can also arrive long after it has failed,
+//! so a retry [says](store::retry_of) that it is one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +12,12 @@ use hashlink::LinkedHashMap;
 use store::REARRIVAL;
 
 use crate::api::Call;
+use crate::wire::bundle::Bundle;
 
 /// Keepers' arrival clocks differ a little.
 const PAUSE: Duration = REARRIVAL.saturating_add(Duration::from_millis(500));
+/// No queue holds a failed try for longer.
+const MEMORY: Duration = Duration::from_secs(60);
 const MAX_FAILED: usize = 1 << 16;
 
 pub struct Retry {
@@ -47,6 +51,8 @@ pub struct Retries {
 struct Failure {
     at: Instant,
     cut_short: u8,
+    /// How many of the message's tries have failed. It wraps.
+    count: u8,
 }
 
 impl Retries {
@@ -61,12 +67,26 @@ impl Retries {
     }
 
     pub fn on_failed(&mut self, now: Instant, record: &Record, cut_short: u8) {
-        self.failed.insert((record.topic(), record.key()), Failure { at: now, cut_short });
+        let count = self.failed_tries(record).unwrap_or(0).wrapping_add(1);
+        self.failed.insert((record.topic(), record.key()), Failure { at: now, cut_short, count });
         if self.failed.len() > MAX_FAILED
             && let Some((_, Failure { at, .. })) = self.failed.pop_front()
         {
             self.unnoted = at;
         }
+    }
+
+    fn failed_tries(&self, record: &Record) -> Option<u8> {
+        let noted = self.failed.get(&(record.topic(), record.key())).map(|it| it.count);
+        noted.or(self.announced.contains(&record.key()).then_some(1))
+    }
+
+    /// Has `bundle` say if it has a retry.
+    pub fn mark(&self, mut bundle: Bundle) -> Bundle {
+        if let Some(failed) = bundle.iter().find_map(|it| self.failed_tries(it)) {
+            bundle.mark_retry(failed);
+        }
+        bundle
     }
 
     /// The publish of this message that comes next may not be its first try.
@@ -93,7 +113,7 @@ impl Retries {
         if call.user() != 0 {
             self.last_due.insert(sender, due);
         }
-        let cut_short = failure.map_or(0, |it| it.cut_short);
+        let cut_short = failure.filter(|it| now - it.at <= PAUSE).map_or(0, |it| it.cut_short);
         self.waiting.insert((due, call), Retry { call, record, deadline, cut_short });
         None
     }
@@ -120,11 +140,11 @@ impl Retries {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        while self.failed.front().is_some_and(|it| now - it.1.at > PAUSE) {
+        while self.failed.front().is_some_and(|it| now - it.1.at > MEMORY) {
             self.failed.pop_front();
         }
         self.last_due.retain(|_, due| *due > now);
-        if now >= self.unnoted + PAUSE {
+        if now >= self.unnoted + MEMORY {
             self.announced = Set::default();
         }
         if self.failed.is_empty() {

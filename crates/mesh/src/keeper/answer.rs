@@ -199,6 +199,7 @@ impl Answering {
             horizon: Some(at.horizon).filter(|it| *it < until),
             detail: None,
             unechoed: Vec::new(),
+            marks_retries: true,
         };
         let supplement = Supplement::of(me, &duty, read, at.clock);
         let query = match query_for(me, read, until, at.foreign)? {

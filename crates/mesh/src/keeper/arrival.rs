@@ -40,7 +40,15 @@ impl ArrivalClock {
     }
 
     pub fn next(&mut self, now: Instant, came: Came) -> Stamp {
-        self.next_that(now, |it| Came::of(it) == came && !store::is_echo(it))
+        self.next_try(now, came, 0)
+    }
+
+    /// The same for a [`retry`](store::retry_of), which must be a publish.
+    pub fn next_try(&mut self, now: Instant, came: Came, retry: u8) -> Stamp {
+        assert!(retry == 0 || retry <= 2 && came == Came::Published);
+        self.next_that(now, |it| {
+            Came::of(it) == came && !store::is_echo(it) && store::retry_of(it) == retry
+        })
     }
 
     /// The arrival of our own copy, which `came` in that way and is to arrive anew.

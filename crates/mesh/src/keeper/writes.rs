@@ -336,9 +336,10 @@ impl Writes {
         self.duties.push_back(duty);
         for (count, record) in (1..).zip(bundle.iter().cloned()) {
             // Its sender cannot know when it was carried, so a retry must arrive anew however soon it comes.
-            let came =
-                if bundle.is_carried() { store::Came::Copied } else { store::Came::Published };
-            let arrived = self.clock.next(now.instant, came);
+            let arrived = match bundle.is_carried() {
+                true => self.clock.next(now.instant, Came::Copied),
+                false => self.clock.next_try(now.instant, Came::Published, bundle.retry()),
+            };
             let stored_at = retention.stamp(now, duty.arrived, record.sent_at())
                 + retention.head_start(record.topic());
             // An import must not make a message outlive what came after it, such as its deletion.

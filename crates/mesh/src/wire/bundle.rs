@@ -34,6 +34,9 @@ struct Later {
     is_untimely: bool,
     #[serde(default)]
     terms: Option<Terms>,
+    /// For a retry: whether an even number of tries has failed.
+    #[serde(default)]
+    is_even_retry: Option<bool>,
 }
 
 impl Bundle {
@@ -70,6 +73,15 @@ impl Bundle {
 
     pub(crate) fn set_terms(&mut self, terms: Terms) {
         self.change(|it| it.terms = Some(terms));
+    }
+
+    /// What its arrivals are to [say](store::retry_of).
+    pub(crate) fn retry(&self) -> u8 {
+        self.later().is_even_retry.map_or(0, |is_even| 1 + u8::from(is_even))
+    }
+
+    pub(crate) fn mark_retry(&mut self, failed: u8) {
+        self.change(|it| it.is_even_retry = Some(failed.is_multiple_of(2)));
     }
 
     fn later(&self) -> Later {

@@ -158,6 +158,9 @@ pub struct Finding {
     /// For those that were located by an [echo](store::is_echo): the last arrival that is none.
     #[serde(default)]
     pub unechoed: Vec<(Key, Stamp)>,
+    /// Its new arrivals [say](store::retry_of) which are retries.
+    #[serde(default)]
+    pub marks_retries: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -255,6 +258,7 @@ impl Finding {
             horizon: None,
             detail: None,
             unechoed: Vec::new(),
+            marks_retries: true,
         }
     }
 }

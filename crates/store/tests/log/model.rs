@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use base::{Record, Span, Stamp};
 use store::{
-    Answer, Append, Bucket, Came, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored, is_echo,
+    Answer, Append, Bucket, Came, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored,
+    is_echo, retry_of,
 };
 
 use crate::entry;
@@ -59,6 +60,7 @@ impl Model {
         let pause = |last| match (Came::of(last), Came::of(arrived)) {
             (Came::Copied, Came::Published) => Duration::ZERO,
             (_, Came::Published) if is_echo(last) && !is_echo(arrived) => Duration::ZERO,
+            _ if ![0, retry_of(last)].contains(&retry_of(arrived)) => Duration::ZERO,
             _ => REARRIVAL,
         };
         match self.messages.get_mut(&entry(append)) {

@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use base::{Key, Map, NodeId, Set, Stamp};
-use store::{REARRIVAL, follows_copy};
+use store::{REARRIVAL, follows_copy, is_another_try};
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original, published_since};
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks};
@@ -32,6 +32,8 @@ pub struct Late {
     vouched: Map<Key, NodeId>,
     /// Those that the cursor's digest stands for.
     claimed: Set<Key>,
+    /// The keepers of that round that [mark retries](Finding::marks_retries).
+    marking: Vec<NodeId>,
     sound: Vec<NodeId>,
     /// They may keep the page waiting, so they are asked last, and only of likely repeats.
     doubted: Vec<NodeId>,
@@ -53,7 +55,8 @@ impl Late {
             }
         }
         let (vouched, claimed, awaited) = Default::default();
-        Self { listed, vouched, claimed, sound, doubted, awaited }
+        let marking = findings.iter().filter(|it| it.1.marks_retries).map(|it| it.0).collect();
+        Self { listed, vouched, claimed, marking, sound, doubted, awaited }
     }
 
     pub fn leave_out(&mut self, keys: &Set<Key>) {
@@ -165,7 +168,9 @@ impl Late {
         let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
         let is_later_try = |&(by, at): &(NodeId, Stamp)| {
             is_unread_publish(marks, by, at)
-                && (at - arrived > REARRIVAL || follows_copy(arrived, at))
+                && (at - arrived > REARRIVAL
+                    || follows_copy(arrived, at)
+                    || self.marking.contains(&by) && is_another_try(arrived, at))
         };
         Came::of(arrived) != Came::Backdated
             && !listed.iter().any(is_later_try)

@@ -171,7 +171,10 @@ impl Channel {
         let others = self.sources.iter().filter(|it| it.started && it.link != link).count();
         root.has_gap |= root.begun && report.from > since && others < GROUP - 1;
         for (arrived, print) in report.after(since) {
-            let is_news = recent.is_news_to_root((arrived, print));
+            // A witness of 0.4.0 marks no retries.
+            let is_retry = |first| link == LOCAL && store::is_another_try(first, arrived);
+            let is_news = recent.is_news_to_root((arrived, print))
+                || recent.first(print).is_some_and(is_retry);
             let first = recent.add(print, arrived, Some(report.keeper));
             let mut records = batch.deliveries.iter().map(|delivery| &delivery.record);
             let record =

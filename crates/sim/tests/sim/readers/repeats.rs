@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, MessageId, Now, Set};
 use checker::adversary::{Filter, Pass, filter};
-use mesh::{Command, Core, Cursor, Input, Reply, Start};
+use mesh::{Command, Core, Cursor, Frame, Input, Reply, Start};
 use sim::{Lie, Node, Settings, World};
 
 use super::{five, keepers, start_all};
@@ -153,4 +153,61 @@ fn a_witness_whose_marks_lie_ahead_hides_no_expiry_from_a_reader_whose_clock_is_
     world.publish(keepers[0], &topic(0), b"missed").unwrap();
     world.run_for(90 * SECOND);
     assert!(world.page(reader, &topic(0), Start::After(*cursor), 9).unwrap().expired);
+}
+
+/// While it is set, requests to store wait as in a long queue.
+struct Queueing(Arc<AtomicBool>, Vec<Input>);
+
+impl Filter for Queueing {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        let is_store =
+            matches!(&input, Input::Frame { frame: Frame::Request(it), .. } if !it.work.is_read());
+        if !self.0.load(Relaxed) {
+            self.1.drain(..).for_each(|it| pass.inward(it));
+        } else if is_store {
+            return self.1.push(input);
+        }
+        pass.inward(input);
+    }
+}
+
+/// Each failed try reaches the keepers seconds after it has failed, and the readers begin just after the last.
+#[test]
+fn readers_get_a_retry_that_comes_just_after_the_try_that_failed() {
+    for (failures, is_last) in [(1, false), (1, true), (2, false)] {
+        let mut world = World::new(Settings { stores: 5, relays: 2, ..Settings::default() });
+        let ([reader, writer], is_slow) =
+            (world.relays().try_into().unwrap(), Arc::<AtomicBool>::default());
+        for store in world.stores() {
+            let shared = is_slow.clone();
+            let queue = move || Queueing(shared.clone(), Vec::new());
+            world.set_build(
+                store,
+                Arc::new(move |it, now| filter(Box::new(Core::new(it, now)), queue())),
+            );
+        }
+        start_all(&mut world);
+        let record = world.seal(writer, world.now(), &topic(0), b"retried");
+        (!is_last).then(|| world.publish(reader, &topic(0), b"later").unwrap());
+        let publish = |world: &mut World| {
+            let call = world.command(writer, Command::Publish(record.clone()));
+            matches!(world.wait(call), Reply::Published(Ok(_)))
+        };
+        for _ in 0..failures {
+            world.run_for(10 * SECOND);
+            is_slow.store(true, Relaxed);
+            assert!(!publish(&mut world));
+            world.run_for(2 * SECOND);
+            is_slow.store(false, Relaxed);
+        }
+        world.run_for(SECOND);
+        let page = world.page(reader, &topic(0), Start::Latest, 9).unwrap();
+        assert!(ids(&page.messages).contains(&record.id()), "the failed try has not come");
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        assert!(publish(&mut world));
+        world.run_for(5 * SECOND);
+        let paged = world.page(reader, &topic(0), Start::After(page.newer), 9).unwrap().messages;
+        let streamed: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!([ids(&paged), streamed], [[record.id()]; 2], "after {failures} failures");
+    }
 }
