@@ -29,7 +29,7 @@ type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SAMPLES: usize = 8640;
 /// A node that was away got old messages late. One who resumes is spared those that are dated so much earlier.
-const SLOWEST_CLOCK: Duration = Duration::from_secs(600);
+const SLOWEST_CLOCK: Duration = Duration::from_secs(900);
 /// So many of an account's clients can be resuming page by page.
 const MAX_RESUMING: usize = 32;
 
@@ -43,8 +43,8 @@ pub enum Start {
 #[derive(Default)]
 pub struct News {
     samples: VecDeque<(Stamp, Number)>,
-    /// The cursors that have been given to clients that resume, each with its time.
-    resuming: HashMap<AccountId, VecDeque<(Number, Stamp)>>,
+    /// The cursors that have been given to clients that resume, each with its token's hash and its time.
+    resuming: HashMap<AccountId, VecDeque<(Number, users::Id, Stamp)>>,
     /// The numbers up to which accounts' answers may repeat what a lost file had told.
     repeats: HashMap<AccountId, Number>,
 }
@@ -89,10 +89,18 @@ impl News {
         let last = view.timeline.number();
         let is_resume = matches!(start, Some(Start::Resume(_)));
         let (mut after, resumes) = match start.unwrap_or(Start::After(last)) {
-            Start::Resume(time) => (self.cursor_at(view, &rooms, time)?, Some(time)),
+            Start::Resume(time) => {
+                // The sibling's clock may be ahead.
+                let time = view.resume().map_or(time, |own| time.min(Stamp(own)));
+                (self.cursor_at(view, &rooms, time)?, Some(time))
+            }
             Start::After(after) => {
-                let mut known = self.resuming.get(&asker.account).into_iter().flatten();
-                (after, known.find(|it| it.0 == after).map(|it| it.1))
+                let take = |all: &mut VecDeque<(Number, users::Id, Stamp)>| {
+                    all.remove(
+                        all.iter().position(|it| (it.0, it.1) == (after, asker.user.token_hash))?,
+                    )
+                };
+                (after, self.resuming.get_mut(&asker.account).and_then(take).map(|it| it.2))
             }
         };
         let rebuilt = is_resume || after != Number::ZERO && !view.timeline.has_given(after)?;
@@ -161,7 +169,7 @@ impl News {
         if let Some(time) = resumes.filter(|_| updates.more) {
             let resuming = self.resuming.entry(asker.account).or_default();
             resuming.truncate(MAX_RESUMING);
-            resuming.push_front((updates.cursor, time));
+            resuming.push_front((updates.cursor, asker.user.token_hash, time));
         }
         let is_live =
             |room: &RoomId| view.driver.is_following(*room) && view.uplink.hold_up(*room).is_none();

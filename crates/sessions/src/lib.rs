@@ -102,6 +102,8 @@ pub struct Service {
     pub port_fault: std::sync::OnceLock<Box<dyn Fn() -> Option<String> + Send + Sync>>,
     keys: Keys,
     users_log: UsersLog,
+    /// The last [check](Self::check_touch), and when it ended.
+    touch: tokio::sync::Mutex<Option<(std::time::Instant, Result<(), Refusal>)>>,
     tries: Mutex<Tries>,
     pub stamper: Stamper,
     steps: Steps,
@@ -152,6 +154,7 @@ impl Service {
             port_fault: Default::default(),
             id: host.identity.id(),
             users_log,
+            touch: Default::default(),
             topics,
             users,
             blocked,

@@ -104,7 +104,18 @@ impl Service {
     }
 
     /// Fails if a sibling might serve users better, since no neighbour answers.
+    ///
+    /// Each client that waits asks this often, so they share the answers.
     pub async fn check_touch(&self) -> Result<(), Refusal> {
+        let mut last = self.touch.lock().await;
+        if last.as_ref().is_none_or(|(at, _)| at.elapsed() > SILENCE / 8) {
+            let result = self.test_touch().await;
+            *last = Some((Instant::now(), result));
+        }
+        last.as_ref().map_or(Ok(()), |(_, result)| result.clone())
+    }
+
+    async fn test_touch(&self) -> Result<(), Refusal> {
         let began = Instant::now();
         while self.users.progress().has_siblings {
             let Reply::Status(status) = self.ask(Command::Status).await? else {

@@ -108,10 +108,12 @@ impl Chat {
         };
         let _turn = self.sign_ups.try_acquire().map_err(busy)?;
         self.service.users.await_trust().await?;
+        let look_up = |code: String| self.with_users(move |users| Ok(users.is_reset(&code)));
         // A sibling may have made the link just now.
-        self.service.users.await_news_for_a_stranger().await?;
-        let link = code.clone();
-        let is_reset = self.with_users(move |users| Ok(users.is_reset(&link))).await?;
+        if look_up(code.clone()).await?.is_none() {
+            self.service.users.await_news_for_a_stranger().await?;
+        }
+        let is_reset = look_up(code.clone()).await? == Some(true);
         if !is_reset && !rooms::record::is_name(&name) {
             return Err(invalid(rooms::Error::<Refusal>::Name));
         }

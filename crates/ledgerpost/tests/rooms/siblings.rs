@@ -228,3 +228,28 @@ async fn a_client_that_moves_on_finds_its_message_its_place_and_what_it_has_decl
     assert_eq!([&news["rebuilt"], &news["me"]], [true; 2]);
     bob.sees(&room, &["once", "meanwhile"]).await;
 }
+
+#[tokio::test]
+async fn the_secret_alone_rebuilds_the_first_node_while_the_others_are_down() {
+    let (mut cluster, dir, [a, ..]) = siblings(&[]).await;
+    let (ada, eve) = (Person::new(&a, "ada").await, Person::new(&a, "eve").await);
+    let room = text(&ada.call("create", json!({ "name": "Garden" })).await["room"]);
+    ada.say(&room, "before").await;
+    run(&a, &["user", "revoke", "eve"]).await.unwrap();
+    run(&a, &["sibling", "remove", &cluster.nodes()[SIBLINGS[2]].id.to_string()]).await.unwrap();
+    let file = secret(&a, dir.path().join("next")).await;
+    cluster.kill(SIBLINGS[1]);
+    cluster.kill(SIBLINGS[0]);
+    std::fs::remove_dir_all(&a.data).unwrap();
+    for name in ["users.key", "users.db", "accounts.db", "room-records", "admin.token"] {
+        _ = std::fs::remove_file(a.config.with_file_name(name));
+    }
+    cluster.restart(SIBLINGS[0]).unwrap();
+    let is_in_doubt =
+        async || run(&a, &["status"]).await.is_ok_and(|it| it.contains("does not open"));
+    eventually(true, is_in_doubt).await;
+    assert_eq!(is_admitted(&ada).await, Err(Code::Unavailable));
+    add(&a, &file).await.unwrap();
+    ada.sees(&room, &["before"]).await;
+    assert_eq!(is_admitted(&eve).await, Err(Code::Unauthorized));
+}

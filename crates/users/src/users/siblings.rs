@@ -69,7 +69,7 @@ impl Users {
         let mut all = Vec::from_iter(log.all_siblings());
         all.sort_by_key(|it| std::cmp::Reverse((log.has_sibling(it.node), *it)));
         let mut others = BTreeSet::new();
-        for it in all.into_iter().filter(|it| it.node != state.node && log.is_shared()) {
+        for it in all.into_iter().filter(|it| it.node != state.node) {
             others.extend((others.len() < 2 * MAX_SIBLINGS).then_some(it.node));
         }
         let (mut present, mut seen) =

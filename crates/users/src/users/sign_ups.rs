@@ -65,9 +65,12 @@ impl Users {
         Ok((token, expires))
     }
 
-    /// Whether the link with this code leads to a user who has been [reset](Self::reset). May wait for the disk.
-    pub fn is_reset(&self, code: &str) -> bool {
-        self.state.lock().replica.log.user_of_reset(hash(code)).is_some()
+    /// Whether the link with this code leads to a user who has been [reset](Self::reset), if it is
+    /// open. May wait for the disk.
+    pub fn is_reset(&self, code: &str) -> Option<bool> {
+        let (log, code) = (&self.state.lock().replica.log, hash(code));
+        let is_reset = log.user_of_reset(code).is_some();
+        (is_reset || log.link(code).is_some()).then_some(is_reset)
     }
 
     /// The log must be whole. Waits for the disk.
