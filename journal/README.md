@@ -304,6 +304,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Each request checks that its token still holds](revoked-tokens-that-still-acted.md)
 - [A revoked user is shut out before the save](a-revocation-behind-a-hung-save.md)
 - [Users are records of one log, which the network has too](the-users-log.md)
+- [Several nodes serve the same users](siblings.md)
+- [A retry through a sibling is one message](a-retry-through-a-sibling.md)
 - [The node orders certificates, and metrics have their own token](certificates-and-metrics.md)
 
 ## Clients

@@ -131,15 +131,18 @@ fn siblings_share_one_presence_which_outlasts_its_node() {
         world.run(3 * RETENTION);
         assert_eq!(presences(&world, bob.node, room, a), 1);
 
-        // One who comes now hears a sibling that has never had a presence.
+        // Whenever somebody comes, they hear a sibling that has no presence.
         world.nodes[a.node].is_cut_off = false;
-        world.run(3 * RETENTION);
-        world.say(a, room, "still here");
-        let node = world.add_node(true);
-        let cat = world.add_account(node, "Cat");
-        world.admit(bob, room, cat);
-        world.all_see(&[c, cat], room, &["still here"]);
-        assert_eq!(world.names(cat, room), ["Adele", "Bob", "Cat"]);
+        for _ in 0..6 {
+            world.run(RETENTION / 2);
+            let (said, node) = (world.say(a, room, "still here"), world.add_node(true));
+            let cat = world.add_account(node, "Cat");
+            world.admit(bob, room, cat);
+            world.run(5 * SECOND);
+            assert_eq!(world.shown(node, room).last().map(|it| it.post.id), Some(said));
+            assert_eq!(world.names(cat, room)[0], "Adele");
+        }
+        assert_eq!(presences(&world, c.node, room, a), 1);
     }
 }
 
