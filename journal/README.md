@@ -683,6 +683,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Keepers disown the marks of stores that served apart](keepers-disown-foreign-marks.md)
 - [Paying a debt with credit that was earned elsewhere](paying-with-credit.md)
 - [Remembering which neighbours' hosts pause them](hosts-that-pause.md)
+- [Hedging against one slow machine in twenty](one-slow-machine-in-twenty.md)
+- [Why a gate shed a busy origin beside a heal](a-busy-origin-beside-a-heal.md)
 - [Replacing one of two silent keepers early](replacing-early.md)
 - [Making and checking eight signatures at once](eight-signatures-at-once.md)
 

@@ -186,10 +186,11 @@ impl<P: Publishers> Errands<P> {
             }
             Outcome::Over(over) => {
                 let gate = &mut self.gates[gate_of(errand.task.kind())];
-                let is_queued = slowness(cx, errand, over) > TARGET && !hangs_on_one_keeper(errand);
+                let slowness = slowness(cx, errand, over);
+                let is_queued = slowness > TARGET && !hangs_on_one_keeper(errand);
                 if is_queued && entry.stage.takes_room() {
                     entry.stage = Stage::Queued;
-                    gate.on_late(cx.net.now);
+                    gate.on_late(cx.net.now, slowness);
                 } else if (over.late == 0 || over.stalled) && entry.stage == Stage::Counted {
                     entry.stage = Stage::Free;
                     gate.leave();

@@ -89,6 +89,10 @@ impl Gate {
 
     /// A strain that has only begun may pass, so its line is not yet kept short.
     pub fn enter(&mut self, now: Instant, errand: u64) -> Turn {
+        if !self.is_strained(now) {
+            // Only here, or a short wait in line would use the floor up before it is needed.
+            self.floor.take(now, self.floor_rate(), 1.0);
+        }
         if self.line.is_empty() && self.admit(now) {
             Turn::Pass
         } else if self.is_strained(now)
@@ -130,12 +134,14 @@ impl Gate {
         self.observe(now, 4.0);
     }
 
-    /// An errand is late on a slow link, though its wait allowed for that. So the queue is growing, and
-    /// the floor has no room for a burst: many origins' together would be seconds of work.
-    pub fn on_late(&mut self, now: Instant) {
+    /// An errand is late on a link of this `slowness`, though its wait allowed for that. So the queue is
+    /// growing, and the floor has no room for a burst: many origins' together would be seconds of work.
+    /// Half a second of the usual load is no burst, while the queue can be borne.
+    pub fn on_late(&mut self, now: Instant, slowness: Duration) {
         let rate = self.floor_rate();
         let left = self.floor.left(now, rate);
-        if LIGHT.burst + self.usual - left <= FEW {
+        let unevenness = if slowness < UNBEARABLE / 2 { self.usual / 2.0 } else { 0.0 };
+        if LIGHT.burst + self.usual - left <= FEW + unevenness {
             return self.observe(now, 4.0);
         }
         if self.is_strained(now) {
@@ -198,7 +204,9 @@ impl Gate {
             0 if self.pressure <= 0.5 => {
                 let tried = replace(&mut self.on_trial[0], admitted);
                 self.on_trial.rotate_left(1);
-                news(tried) / 8.0
+                // What has been carried all through the trial needs no further one.
+                let least = self.on_trial.into_iter().fold(tried, u32::min);
+                if news(least) > news(tried).abs() / 8.0 { news(least) } else { news(tried) / 8.0 }
             }
             // A load that rises along with a queue may be its cause.
             0 => news(admitted) / 128.0,
@@ -217,9 +225,8 @@ impl Gate {
 
     /// Counts one more errand as under way, if the floor or the limit has room for it.
     fn admit(&mut self, now: Instant) -> bool {
-        let is_below_floor = self.floor.take(now, self.floor_rate(), 1.0);
-        let has_room =
-            (self.under_way as f32) < self.limit || is_below_floor && self.is_strained(now);
+        let is_below_floor = self.is_strained(now) && self.floor.take(now, self.floor_rate(), 1.0);
+        let has_room = (self.under_way as f32) < self.limit || is_below_floor;
         self.admitted += u32::from(has_room);
         self.under_way += usize::from(has_room);
         self.peak = self.peak.max(self.under_way as f32);
@@ -270,7 +277,7 @@ mod tests {
         }
         for _ in 0..5 {
             now = now + TARGET;
-            gate.on_late(now);
+            gate.on_late(now, 2 * TARGET);
         }
         assert!(gate.is_strained(now));
         assert_eq!([5, 6, 7].map(|errand| gate.enter(now + PATIENCE, errand)), [Turn::Pass; 3]);

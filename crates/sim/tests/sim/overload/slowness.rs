@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Refusal};
 use mesh::{Command, Core, Input, Machine, Output, Reply, Start};
-use sim::{Node, World};
+use sim::{Node, Settings, World};
 
 use crate::readers::keepers;
 use crate::{SECOND, lossy, topic};
@@ -73,7 +73,16 @@ fn slowed_at(
     cause: Cause,
     millis: u64,
 ) -> World {
-    let (mut world, delay) = (World::new(lossy(1, 5, relays)), Duration::from_millis(millis));
+    slowed_in(lossy(1, 5, relays), is_slow, cause, millis)
+}
+
+fn slowed_in(
+    settings: Settings,
+    is_slow: impl Fn(&World, Node) -> bool,
+    cause: Cause,
+    millis: u64,
+) -> World {
+    let (mut world, delay) = (World::new(settings), Duration::from_millis(millis));
     for node in world.nodes() {
         if is_slow(&world, node) {
             let slow = move |core| Slow { core, cause, delay, held: VecDeque::new() };
@@ -144,7 +153,11 @@ fn light_chat_is_not_refused_for_delay_that_it_does_not_cause() {
 #[test]
 #[should_panic(expected = "requests are refused")]
 fn light_chat_is_not_refused_when_a_path_grows_by_almost_two_seconds() {
-    assert_none_refused_beside([(Cause::Path, 1800)], light_chat);
+    for seed in 1..=20 {
+        let mut world = slowed_in(lossy(seed, 5, 1), |_, node| node == USER, Cause::Path, 1800);
+        let asked = light_chat(&mut world);
+        assert_eq!(refusals(&mut world, asked), [], "requests are refused in seed {seed}");
+    }
 }
 
 fn light_chat(world: &mut World) -> usize {
@@ -204,6 +217,29 @@ fn a_load_that_begins_while_others_fill_the_line_is_not_refused() {
     }
     crate::offer(&mut world, &[USER], 20, 30 * SECOND);
     assert_eq!(refusals(&mut world, 45 + 600).len(), 0, "the load is cut");
+}
+
+/// Its own machine is busy too, so its users' publishes reach it in batches.
+#[test]
+fn a_busy_origin_is_not_shed_because_its_neighbours_fall_behind() {
+    let cases = [(Cause::Queue, 1500, 25), (Cause::Queue, 600, 14), (Cause::Line, 300, 10)];
+    let refused = cases.map(|(cause, millis, calm_s)| {
+        let (settings, user) = (Settings { cells: Some(4), ..lossy(1, 16, 8) }, Node(16));
+        let mut world = slowed_in(settings, |_, node| node == user, cause, millis);
+        let (mut rng, mut sent) = (fastrand::Rng::with_seed(1), 0);
+        world.run_until(ONSET - calm_s * SECOND);
+        while world.now() < ONSET + 8 * SECOND {
+            if world.now() > ONSET && millis > 1000 {
+                world.inject(user, world.now(), Input::Lateness { delay: SECOND * 4 / 25 });
+            }
+            let count = rng.u32(1..30);
+            (0..count).for_each(|_| _ = world.send(user, &topic(rng.usize(..1000)), b"hello"));
+            world.run_for(SECOND * count / 550);
+            sent += count as usize;
+        }
+        refusals(&mut world, sent).len()
+    });
+    assert_eq!(refused, [0; 3]);
 }
 
 /// The topic's first home gets to each frame 800 ms late, and knows it. The other four are idle.
