@@ -91,7 +91,7 @@ async fn main() -> Result<()> {
         (0..STORES).map(|n| network.admit(mint::identity(1, "store", n))).collect();
     let charter = network.mint.charter().clone();
     let list = |address: &dyn Fn(NodeId) -> SocketAddr| {
-        mint::provision(
+        mint::provision_running(
             &charter,
             stores.iter().map(|(key, it)| (key, it.clone(), address(key.id()))),
         )

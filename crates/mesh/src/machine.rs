@@ -19,6 +19,9 @@ pub trait Machine: Send {
     fn next_wake(&self) -> Instant;
 }
 
+/// Links that can wait are made so many times less often than the CPU has time for.
+pub const LEISURE: u32 = 8;
+
 /// Names one connection. The shell chooses it, above zero, and never reuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -156,6 +159,8 @@ pub enum Output {
     Knock {
         address: SocketAddr,
         peer: NodeId,
+        /// Neither end's work needs the link, so a busy peer answers others first.
+        can_wait: bool,
     },
     /// Sends `token` in one tiny packet, from a port that is not the node's own.
     CallBack {

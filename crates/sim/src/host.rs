@@ -230,7 +230,7 @@ impl Host {
         let turn = &mut self.timeline.turn(around);
         match output {
             Output::Dial { address, peer, .. } => self.transport.dial(turn, address, peer),
-            Output::Knock { address, peer } => transport::knock(turn, address, peer),
+            Output::Knock { address, peer, .. } => transport::knock(turn, address, peer),
             Output::CallBack { address, token } => transport::call_back(turn, address, token),
             // These links have no packets, so no knock at a tunnel is answered.
             Output::Unwrapped { .. } => {}

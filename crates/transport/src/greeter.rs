@@ -9,7 +9,9 @@ use base::{Bucket, Identity, Instant, Map, NetworkId, NodeId, Rate};
 
 use super::admission::{Admission, Verdict};
 use super::noise::{self, Handshake, Introduction, Keys, Noise};
-use super::packet::{self, Body, Call, ETHERNET_SIZE, LOOPBACK_SIZE, Route, SAFE_SIZE, Token};
+use super::packet::{
+    self, Body, Call, ETHERNET_SIZE, LOOPBACK_SIZE, Need, Route, SAFE_SIZE, Token,
+};
 use crate::random;
 
 /// How long each attempt of a dial waits, so that it ends within three seconds.
@@ -41,8 +43,7 @@ pub struct Greeted {
 
 pub enum Action {
     Send(SocketAddr, Vec<u8>),
-    /// With whether it is pressing.
-    Knock(SocketAddr, NodeId, bool),
+    Knock(SocketAddr, NodeId, Need),
     DialFailed(SocketAddr),
     OtherVersion(SocketAddr, u16),
 }
@@ -157,7 +158,8 @@ impl Greeter {
     fn call(&mut self, route: Route) {
         let dial @ Dial { message, cookie, local, is_pressing, attempts, .. } = &self.dials[&route];
         if let Some(peer) = dial.expected.filter(|_| dial.has_keys) {
-            self.actions.push_back(Action::Knock(route.address, peer, *is_pressing));
+            let need = if *is_pressing { Need::Pressing } else { Need::Usual };
+            self.actions.push_back(Action::Knock(route.address, peer, need));
             if attempts.len() <= KNOCKING_ATTEMPTS {
                 return;
             }

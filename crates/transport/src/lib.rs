@@ -61,7 +61,7 @@ use self::link::{Link, Phase};
 use self::links::Links;
 pub use self::load::Meter;
 use self::pace::Pace;
-use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Renewal, Route};
+use self::packet::{Body, ETHERNET_SIZE, Head, Need, Packet, Renewal, Route};
 pub use self::random::random;
 pub use self::rate::Rate;
 use self::rest::Rest;
@@ -217,21 +217,21 @@ impl Transport {
 
     /// If `peer` is there and has time, and no packet is lost, this is answered by [`Event::Up`] where
     /// both ends have kept their session, and else by [`Event::KnockAnswered`].
-    pub fn knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId) {
+    pub fn knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId, can_wait: bool) {
         let address = socket::canonical(address);
         if self.knocked.len() >= MAX_KNOCKED {
             self.knocked.clear();
         }
         self.knocked.insert(address);
         self.review_pace(now);
-        self.send_knock(now, address, peer, false);
+        self.send_knock(now, address, peer, if can_wait { Need::CanWait } else { Need::Usual });
     }
 
-    fn send_knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId, is_pressing: bool) {
+    fn send_knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId, need: Need) {
         let backlog = self.lateness.backlog(now);
         let body = Body::Knock(peer.prefix().to_be_bytes());
         let (knock, local_ip) = match self.resting.at(address, &peer) {
-            Some(session) => (session.offer(now, body, is_pressing, backlog), session.local_ip),
+            Some(session) => (session.offer(now, body, need, backlog), session.local_ip),
             None => (packet::short(Route { address, number: [0; 4], dialed: true }, body), None),
         };
         self.send_plain(now, address, local_ip, &knock);
@@ -341,10 +341,10 @@ impl Transport {
         let route = |number, dialed| Route { address: from, number, dialed };
         let (route, body, head_length) = match Packet::parse(&bytes) {
             Some(Packet::Short(Head { from_dialer, number, body: Body::Knock(sought) }, _)) => {
-                let is_pressing = Renewal::of(&bytes).is_some_and(|it| it.0.is_pressing);
+                let need = Renewal::of(&bytes).map_or(Need::Usual, |it| it.0.need);
                 if sought == self.id.prefix().to_be_bytes()
                     && !self.on_offer(now, route(number, !from_dialer), &bytes)
-                    && (is_pressing || self.pace.invites(now, self.lateness.backlog(now)))
+                    && self.pace.invites(now, self.lateness.backlog(now), need)
                 {
                     let here = packet::short(route(number, false), Body::Here);
                     self.send_plain(now, from, local_ip, &here);
@@ -481,7 +481,7 @@ impl Transport {
         while let Some(action) = self.greeter.poll() {
             match action {
                 Action::Send(to, packet) => self.send_plain(now, to, None, &packet),
-                Action::Knock(to, peer, is_pressing) => self.send_knock(now, to, peer, is_pressing),
+                Action::Knock(to, peer, need) => self.send_knock(now, to, peer, need),
                 Action::OtherVersion(address, protocol) => {
                     self.events.push_back(Event::OtherVersion { address, protocol })
                 }
@@ -579,7 +579,7 @@ impl Transport {
             Output::Dial { address, peer, is_pressing } => {
                 self.call(now, address, peer, is_pressing)
             }
-            Output::Knock { address, peer } => self.knock(now, address, peer),
+            Output::Knock { address, peer, can_wait } => self.knock(now, address, peer, can_wait),
             Output::CallBack { address, token } => self.call_back(now, address, token),
             Output::AwaitCalls(tokens) => self.awaited = tokens.into_iter().collect(),
             Output::Close { link } => self.close(now, link),

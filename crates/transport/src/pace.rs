@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use base::Instant;
 
+use crate::packet::Need;
+
 /// A node that is always behind must still get its links.
 const LONGEST_GAP: Duration = Duration::from_millis(250);
 /// A node that has just started knows nothing of its CPU. It assumes this backlog, shared among its links.
@@ -43,10 +45,12 @@ impl Pace {
     }
 
     /// Whether to answer a knock, which invites a dial.
-    pub fn invites(&mut self, now: Instant, backlog: Duration) -> bool {
+    pub fn invites(&mut self, now: Instant, backlog: Duration, need: Need) -> bool {
+        let gap = backlog.min(LONGEST_GAP) * if need == Need::CanWait { mesh::LEISURE } else { 1 };
         let is_due = backlog < SHORTEST_GAP
+            || need == Need::Pressing
             || self.ignored_knocks >= MOST_IGNORED
-            || self.last_began.is_none_or(|it| now - it >= backlog.min(LONGEST_GAP));
+            || self.last_began.is_none_or(|it| now - it >= gap);
         match is_due {
             true => (self.last_began, self.ignored_knocks) = (Some(now), 0),
             false => self.ignored_knocks += 1,
@@ -63,8 +67,17 @@ mod tests {
     fn a_node_that_is_behind_answers_fewer_knocks_but_at_least_one_in_twenty() {
         let answered = [0, 20, 900].map(|backlog| {
             let (mut pace, backlog) = (Pace::new(), Duration::from_millis(backlog));
-            (0..100).filter(|it| pace.invites(Instant(it * 10_000), backlog)).count()
+            (0..100).filter(|it| pace.invites(Instant(it * 10_000), backlog, Need::Usual)).count()
         });
         assert_eq!(answered, [100, 50, 5]);
+    }
+
+    #[test]
+    fn a_busy_node_answers_every_pressing_knock_and_few_that_can_wait() {
+        let answered = [Need::Pressing, Need::CanWait].map(|need| {
+            let (mut pace, backlog) = (Pace::new(), Duration::from_millis(20));
+            (0..100).filter(|it| pace.invites(Instant(it * 10_000), backlog, need)).count()
+        });
+        assert_eq!(answered, [100, 7]);
     }
 }

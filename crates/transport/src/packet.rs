@@ -86,11 +86,19 @@ impl Body<'_> {
 pub struct Renewal {
     /// The least that the sender will take part in.
     pub generation: u32,
-    /// As [`PRESSING`].
-    pub is_pressing: bool,
+    pub need: Need,
     /// The sender's, so that the answer is not sent again while it waits to be read.
     pub backlog: Delay,
     pub stamp: WireStamp,
+}
+
+/// How soon a knock should be answered by a node that is short of CPU.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    CanWait,
+    Usual,
+    /// As [`PRESSING`].
+    Pressing,
 }
 
 impl Renewal {

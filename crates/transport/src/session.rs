@@ -9,7 +9,7 @@ use base::{Instant, NodeId, codec};
 
 use super::greeter::Greeted;
 use super::noise::{self, Keys};
-use super::packet::{self, Body, Renewal, Route, Token};
+use super::packet::{self, Body, Need, Renewal, Route, Token};
 
 pub struct Session {
     pub peer: NodeId,
@@ -79,18 +79,12 @@ impl Session {
     }
 
     /// A knock or a reset that also offers the next generation.
-    pub fn offer(
-        &mut self,
-        now: Instant,
-        body: Body,
-        is_pressing: bool,
-        backlog: Duration,
-    ) -> Vec<u8> {
+    pub fn offer(&mut self, now: Instant, body: Body, need: Need, backlog: Duration) -> Vec<u8> {
         let stamp = now.max(self.sent + Duration::from_micros(1));
         let mut packet = packet::short(self.route, body);
         let renewal = Renewal {
             generation: self.generation,
-            is_pressing,
+            need,
             backlog: backlog.into(),
             stamp: stamp.into(),
         };

@@ -144,10 +144,10 @@ fn link(a: &mut End, b: &mut End) -> LinkId {
 fn a_knock_is_tiny_and_only_the_node_that_it_seeks_answers_it() {
     let (mut a, mut b) = (End::plain(1), End::plain(2));
     let received = |end: &End| end.net.traffic().wire_bytes_received;
-    a.net.knock(CLOCK.instant(), b.net.address(), identity(3).id());
+    a.net.knock(CLOCK.instant(), b.net.address(), identity(3).id(), false);
     until(&mut a, &mut b, |_, b| received(b) > 0);
     let size = received(&b);
-    a.net.knock(CLOCK.instant(), b.net.address(), identity(2).id());
+    a.net.knock(CLOCK.instant(), b.net.address(), identity(2).id(), false);
     until(&mut a, &mut b, |a, _| a.answered_knocks > 0);
     assert_eq!((size, received(&a), a.answered_knocks), (14, 6, 1));
     assert!(a.up.is_empty() && b.up.is_empty());

@@ -30,6 +30,8 @@ struct Missed {
     unmet: bool,
     /// A custodian has named it, and our disk had not.
     recalled: bool,
+    /// It may be waiting for a stream on the link that has ended.
+    waits: bool,
     /// Until then it is dialed whatever the budget, if it is in doubt.
     eager_until: Instant,
     next_knock: Instant,
@@ -67,18 +69,33 @@ impl Absent {
     pub fn miss(&mut self, now: Instant, Contact { id, address }: Contact, pressing: bool) {
         self.parted.shift_remove(&id);
         let pressing = pressing || self.missed.get(&id).is_some_and(|it| it.pressing);
-        let (unmet, recalled) =
-            self.missed.get(&id).map_or((false, false), |it| (it.unmet, it.recalled));
+        let (unmet, recalled, waits) =
+            self.missed.get(&id).map(|it| (it.unmet, it.recalled, it.waits)).unwrap_or_default();
         let (since, eager_until) = (now, now + REMEMBERED);
         let next_knock = now + KNOCK_EVERY + spread(&id);
         let turn = Turn::Waiting;
-        let missed =
-            Missed { address, since, pressing, unmet, recalled, eager_until, next_knock, turn };
+        let missed = Missed {
+            address,
+            since,
+            pressing,
+            unmet,
+            recalled,
+            waits,
+            eager_until,
+            next_knock,
+            turn,
+        };
         self.missed.insert(id, missed);
         if self.missed.len() > MAX_ABSENT {
             let spared = self.missed.values().position(|it| !it.pressing);
             self.missed.shift_remove_index(spared.unwrap_or(0));
         }
+    }
+
+    /// Takes one that must be told soon that its link has ended.
+    pub fn call(&mut self, now: Instant, contact: Contact) {
+        self.miss(now, contact, false);
+        self.missed.entry(contact.id).and_modify(|it| it.waits = true);
     }
 
     /// Takes a partner from before our start.
@@ -182,9 +199,10 @@ impl Absent {
                 let in_doubt = missed.is_in_doubt(|| has_signed(&id));
                 let slow = if in_doubt { LONGEST_DOUBT } else { SLOW_REDIAL };
                 let pause = if now - since < HOPEFUL { dial.pause } else { slow };
+                let can_wait = !(in_doubt || missed.waits);
                 // One custodian's word must not have us dial whomever it likes without limit.
                 let in_doubt = in_doubt && has_signed(&id) && now < missed.eager_until;
-                Dial { pressing, in_doubt, pause, knock: true, ..dial }
+                Dial { pressing, in_doubt, pause, knock: true, can_wait, ..dial }
             },
         )
     }

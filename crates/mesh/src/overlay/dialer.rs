@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use base::{Bucket, Instant, Map, NodeId, Rate, Set};
 
+use crate::machine::{LEISURE, Output};
 use crate::wire::meeting::Contact;
 
 /// Covers a dial and its hello, so that neither is made twice.
@@ -49,7 +50,7 @@ pub struct Dial {
     pub pause: Duration,
     /// It is wanted until it answers, so a knock will do. Of a chosen one: only knock.
     pub knock: bool,
-    /// Our own work needs no link to it, so others go first.
+    /// It is a spare entry. Others go first, and a busy node knocks at it only at leisure.
     pub can_wait: bool,
 }
 
@@ -61,6 +62,12 @@ impl Dial {
 
     pub fn to(contact: Contact) -> Self {
         Self { peer: Some(contact.id), ..Self::at(contact.address) }
+    }
+}
+
+impl Contact {
+    pub(super) fn knock(self) -> Output {
+        Output::Knock { address: self.address, peer: self.id, can_wait: false }
     }
 }
 
@@ -131,7 +138,7 @@ impl Dialer {
         dials.sort_by_cached_key(|dial| {
             let last = self.attempts.get(&dial.address);
             let is_invited = last.is_some_and(|it| it.reply == Reply::Knock);
-            (!dial.pressing, !is_invited, last.map(|it| (it.tries.min(4), dial.can_wait, it.at)))
+            (!dial.pressing, !is_invited, last.map(|it| (dial.can_wait, it.tries.min(4), it.at)))
         });
         let gap = if dials.len() > FEW { self.gap } else { Duration::ZERO };
         let most_pauses =
@@ -154,6 +161,11 @@ impl Dialer {
             let is_due = if dial.pressing { pressing } else { all } < WINDOW
                 && last.is_none_or(|it| is_invited || rested(it));
             let turn = self.last_turn.map_or(now, |it| it + gap).max(now - TURNS_KEPT);
+            // A later round gets to it.
+            let is_put_off = dial.can_wait
+                && dial.knock
+                && self.last_turn.is_some_and(|it| now - it < gap * LEISURE);
+            let is_due = is_due && !is_put_off;
             let is_held = is_due && turn > now && !dial.pressing;
             let is_free = last.is_none() || is_invited || dial.pressing;
             let chosen = overdue
@@ -336,6 +348,23 @@ mod tests {
         assert_eq!(now, Instant(1_500_000));
         wanted.iter_mut().for_each(|it| it.pressing = true);
         assert_eq!((dialer.choose(now, 0, wanted).len(), dialer.next_turn()), (4, Instant::MAX));
+    }
+
+    #[test]
+    fn a_busy_node_knocks_at_spare_entries_last_and_at_leisure() {
+        let (mut dialer, mut wanted, mut made) = (Dialer::default(), dials(0..20), Vec::new());
+        dialer.set_gap(Duration::from_millis(100));
+        for (at, dial) in wanted.iter_mut().enumerate() {
+            (dial.knock, dial.can_wait) = (true, at < 17);
+            dialer.on_lost(Instant(1_000_000), dial.address);
+        }
+        for tenth in 10..30 {
+            for dial in dialer.choose(Instant(tenth * 100_000), 0, wanted.clone()) {
+                wanted.retain(|it| it.address != dial.address);
+                made.push((tenth, dial.can_wait));
+            }
+        }
+        assert_eq!(made, [(10, false), (11, false), (12, false), (20, true), (28, true)]);
     }
 
     #[test]

@@ -272,7 +272,7 @@ impl Overlay {
 
     /// Dials `contact` until it answers.
     pub fn call(&mut self, now: Instant, contact: Contact) {
-        self.absent.miss(now, contact, false);
+        self.absent.call(now, contact);
         self.dial_soon(now);
     }
 
@@ -536,14 +536,16 @@ impl Overlay {
             Dial { pressing: self.wanted.contains(&store.id), knock: true, ..dial }
         });
         let has_signed = |peer: &NodeId| cx.ledger.last_checkpoint(peer).is_some();
-        let is_served = |peer: &NodeId| {
-            cx.links.seated_in(self.plan.seat_of(directory, peer)).any(|it| it.1.is_ready())
+        let is_spare = |peer: &NodeId| {
+            self.plan.role_of(directory, peer) == Role::Entry
+                && cx.links.seated_in(self.plan.seat_of(directory, peer)).any(|it| it.1.is_ready())
         };
         let partners = self.absent.dials(now, has_signed);
-        let partners = partners.map(|it| Dial { can_wait: it.peer.iter().any(is_served), ..it });
+        let partners =
+            partners.map(|it| Dial { can_wait: it.can_wait && it.peer.iter().any(is_spare), ..it });
         let mut dials: Vec<_> = stores.chain(partners).collect();
-        let knock = |it: Contact| Output::Knock { address: it.address, peer: it.id };
-        self.actions.extend(self.absent.knocks(now, has_signed).map(knock).map(Action::Output));
+        self.actions
+            .extend(self.absent.knocks(now, has_signed).map(Contact::knock).map(Action::Output));
         let mut rng = self.rng.fork();
         let meeting = |id: &NodeId| self.greetings.has(id) || cx.links.is_greeting(id);
         let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);
@@ -603,12 +605,11 @@ impl Overlay {
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));
             peer.inspect(|peer| self.absent.on_dialed(peer));
             self.actions.push_back(Action::Output(match peer.filter(|_| dial.knock) {
-                Some(peer) => Output::Knock { address, peer },
+                Some(peer) => Output::Knock { address, peer, can_wait: dial.can_wait },
                 None => Output::Dial { address, peer, is_pressing: dial.pressing },
             }));
             for address in Further::of(&dial, cx.gossip.directory(), &self.whereabouts) {
-                self.actions
-                    .extend(peer.map(|peer| Action::Output(Output::Knock { address, peer })));
+                self.actions.extend(peer.map(|id| Action::Output(Contact { id, address }.knock())));
             }
         }
     }

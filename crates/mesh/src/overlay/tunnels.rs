@@ -88,8 +88,7 @@ impl Overlay {
             |&id| self.ways_to(cx, id).into_iter().map(move |address| Contact { id, address });
         self.tunnels.knocks = apart.intersection(&self.tunnels.apart).flat_map(ways).collect();
         self.tunnels.apart = apart;
-        let knock = |it: &Contact| Output::Knock { address: it.address, peer: it.id };
-        self.actions.extend(self.tunnels.knocks.iter().map(knock).map(Action::Output));
+        self.actions.extend(self.tunnels.knocks.iter().map(|it| it.knock()).map(Action::Output));
     }
 
     /// Its own addresses, if it has a tunnel. Otherwise one carrier's tunnel, and they take turns.

@@ -15,7 +15,7 @@ use base::{Instant, Map, NodeId};
 use mesh::LinkId;
 
 use super::link::Link;
-use super::packet::{Body, Renewal, Route};
+use super::packet::{Body, Need, Renewal, Route};
 use super::session::Session;
 use super::{Event, Transport};
 
@@ -87,21 +87,20 @@ impl Transport {
         let token = self.greeter.reset_token(route);
         let Some(session) = self.resting.on(route) else { return };
         let (packet, local_ip) =
-            (session.offer(now, Body::Reset(token), false, backlog), session.local_ip);
+            (session.offer(now, Body::Reset(token), Need::Usual, backlog), session.local_ip);
         self.send_plain(now, route.address, local_ip, &packet);
     }
 
     /// Takes a knock or a reset. Returns whether its offer has been dealt with, and the rest is void.
     pub(super) fn on_offer(&mut self, now: Instant, route: Route, packet: &[u8]) -> bool {
-        let Some((Renewal { generation, is_pressing, stamp, backlog }, head)) = Renewal::of(packet)
-        else {
+        let Some((Renewal { generation, need, stamp, backlog }, head)) = Renewal::of(packet) else {
             return false;
         };
         let Some(is_due) = self.make_way(now, route, generation, (stamp.into(), packet, head))
         else {
             return false;
         };
-        if is_due && (is_pressing || self.pace.invites(now, self.lateness.backlog(now))) {
+        if is_due && self.pace.invites(now, self.lateness.backlog(now), need) {
             let link = self.renew(now, route, generation).and_then(|id| self.links.get(id));
             link.into_iter().for_each(|it| it.channel.set_backlog(now, backlog.into()));
         }

@@ -164,7 +164,7 @@ impl Pair {
     }
 
     fn knock(&mut self, end: usize) {
-        self.ends[end].net.knock(self.now, address(1 - end as u8), identity(1 - end).id());
+        self.ends[end].net.knock(self.now, address(1 - end as u8), identity(1 - end).id(), false);
     }
 
     fn send(&mut self, end: usize, byte: u8, length: usize) {
