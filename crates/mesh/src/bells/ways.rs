@@ -78,7 +78,7 @@ fn by_position(
 
 /// A link of any role will do for the last hop.
 fn direct(cx: &Context, to: &NodeId) -> Option<LinkId> {
-    cx.links.to(to).filter(|it| it.1.software.shares(Abilities::BELLS)).map(|it| it.0)
+    cx.links.to(to).filter(|it| carries(cx, it.1)).map(|it| it.0)
 }
 
 fn relay(cx: &Context, peer: ShortId) -> Option<LinkId> {
@@ -88,7 +88,11 @@ fn relay(cx: &Context, peer: ShortId) -> Option<LinkId> {
 fn relays(cx: &Context, id: LinkId, link: &Link) -> bool {
     link.member
         && link.is_ready()
-        && link.software.shares(Abilities::BELLS)
+        && carries(cx, link)
         && cx.ledger.trusted(link.account)
         && !cx.transfer.is_stalled(id)
+}
+
+fn carries(cx: &Context, link: &Link) -> bool {
+    link.software.shares(Abilities::BELLS) && !cx.links.is_spared(link)
 }
