@@ -77,5 +77,5 @@ So four neighbours on the ring that are cut off together can ring in vain, which
 ## Left to do
 
 - A keeper forgets who has said `Stop` when it restarts, and rings again for its last ten minutes. Saving the oldest unanswered arrival would spare most of that.
-- Each store's flag is a record of its own in the directory, beside its listing.
+- Each store's flag is a record of its own in the directory, beside its listing. A store that joins sends both together, since a second wave of gossip cost each relay half as many frames again.
 - A full store takes no watcher, nor does one where the operator's allowance is spent.

@@ -33,15 +33,37 @@ impl Gossip {
         self.set_attribute(now, Addresses::ATTRIBUTE, &value.unwrap_or_default());
     }
 
-    /// Lists what this store can do, if the directory says otherwise. None takes no record.
+    /// Lists what this store can do, now or as it joins, if the directory says otherwise. None takes no record.
     pub fn declare(&mut self, now: Instant, abilities: Abilities) {
-        let value = (abilities != Abilities::default()).then(|| codec::encode(&abilities));
-        self.set_attribute(now, Abilities::ATTRIBUTE, &value.unwrap_or_default());
+        self.abilities = abilities;
+        self.set_attribute(now, Abilities::ATTRIBUTE, &self.declared());
     }
 
     /// Does nothing unless this is a live store, and the value is new and within the bounds.
     pub fn set_attribute(&mut self, now: Instant, kind: u8, value: &[u8]) {
-        let Some(Listing { id, credential, live: true, .. }) = self.own_listing() else { return };
+        let listing = self.own_listing().filter(|it| it.live);
+        if let Some(record) = listing.and_then(|it| self.next_attribute(it, kind, value)) {
+            self.originate(now, record);
+        }
+    }
+
+    /// Has its abilities spread with `listing`. Its groups would otherwise lack them for a moment.
+    pub(super) fn declare_with(&mut self, listing: &Listing) {
+        if let Some(record) = self.next_attribute(listing, Abilities::ATTRIBUTE, &self.declared()) {
+            self.accept(record);
+        }
+    }
+
+    fn declared(&self) -> Vec<u8> {
+        if self.abilities == Abilities::default() {
+            Vec::new()
+        } else {
+            codec::encode(&self.abilities)
+        }
+    }
+
+    fn next_attribute(&self, listing: &Listing, kind: u8, value: &[u8]) -> Option<Record> {
+        let Listing { id, credential, .. } = listing;
         let last = self.table.get(&Key::Attribute(credential.seat(), kind)).map(Record::body);
         let (said, sequence) = match last {
             Some(Body::Attribute(it, _)) => {
@@ -49,14 +71,10 @@ impl Gossip {
             }
             _ => (&[][..], Some(0)),
         };
-        let Some(sequence) = sequence.filter(|_| said != value) else { return };
+        let sequence = sequence.filter(|_| said != value)?;
         let (id, credential, value) = (*id, credential.clone(), value.to_vec());
-        let attribute = Attribute { id, credential, kind, sequence, value };
-        if attribute.is_within_bounds() {
-            self.originate(
-                now,
-                Record::attribute(&self.charter.network(), &self.identity, attribute),
-            );
-        }
+        let attribute = Some(Attribute { id, credential, kind, sequence, value })
+            .filter(Attribute::is_within_bounds)?;
+        Some(Record::attribute(&self.charter.network(), &self.identity, attribute))
     }
 }

@@ -25,7 +25,7 @@ use unrest::Unrest;
 use crate::credential::Seat;
 use crate::record::Key;
 use crate::table::Table;
-use crate::{Charter, Directory, Record};
+use crate::{Abilities, Charter, Directory, Record};
 
 /// The format of saved records.
 const FORMAT: u8 = 1;
@@ -109,6 +109,8 @@ pub struct Gossip {
     synced: bool,
     /// Of the credential given to `join`.
     seat: Option<Seat>,
+    /// As last declared.
+    abilities: Abilities,
     /// Set by `leave`, after which `join` does nothing.
     left: bool,
     actions: VecDeque<Action>,
@@ -172,6 +174,7 @@ impl Gossip {
             planned: None,
             synced: false,
             seat: None,
+            abilities: Abilities::default(),
             left: false,
             actions,
         }

@@ -33,6 +33,7 @@ impl Gossip {
         match change.0 {
             Kind::Join(listing) => {
                 self.endorse(&self.directory.clone(), &listing);
+                self.declare_with(&listing);
                 self.list(now, *listing);
             }
             Kind::Leave => self.leave(now),
