@@ -247,6 +247,8 @@ impl Frame {
 
     pub fn purpose(&self) -> Purpose {
         match self {
+            // So it is not sent twice, as a publish is.
+            Self::Request(it) if it.work.topic().is_watchers() => Purpose::Subscription,
             Self::Request(Request { work: Work::Store(_), .. })
             | Self::Done { reading: None, .. } => Purpose::Publish,
             Self::Request(_) | Self::Done { .. } => Purpose::History,
