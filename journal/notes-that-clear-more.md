@@ -65,3 +65,10 @@ Where only two could be reached, the one that said `expired` won, so a liar coul
 The third keeper settles it on its return. Honest keepers differ by less than the margin of expiry, and within that the later still counts.
 
 **Cost.** Beside a dead keeper in a group of three, a liar can have whole pages refused, as it could by keeping silent.
+
+## A burst just before the cursor, after a refill
+
+**Tried:** judging an inherited note by the answering keeper's mark, as its own notes are. That is one line, and `…just_after_a_burst_is_cleared_after_a_refill` then passes.
+But it hides a loss. A message reaches one home before a read that leaves that home out, and the other two just after. Once it has expired, those two lose their disks, and inherit only the early arrival.
+`a_cursor_is_told_of_a_message_that_was_in_flight…` is silent with that line, and its keepers' answers are of the same kind as the burst's. So the vain notice stays.
+Refusing would not do either: no later answer can settle it, so the reader could never go on.

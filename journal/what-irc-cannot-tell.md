@@ -21,6 +21,7 @@ One client joins, is shown M live, and names it. Another saw M on another node b
 Both send the same bytes, and the stream brings the same. The node could ask M's keepers whether they held it before the join. But they stamp arrivals by their own clocks, and one keeper may lie or have lost its disk.
 The stream's cursor at the join does not help, since lagging behind it is just the case in doubt. A fresh cursor from the keepers for each join would: a message beyond it was nowhere before the join.
 **So this claim does not hold in full.** That read, for every channel of every login, would spare the warning whenever it succeeds. It has not been built.
+On a second look it does not close the case either. A stream shows a message that one keeper alone holds, as on a store that is cut off, and a whole read elsewhere lacks it. The read would trade a vain warning for a silent skip.
 
 ## A first try that gets no answer (K26)
 

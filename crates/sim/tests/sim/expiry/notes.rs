@@ -1,6 +1,10 @@
 //! Keepers' notes clear a cursor that has lost nothing, and never one that has.
 
-use mesh::{Command, Cursor, Input, Reply, Start};
+use std::sync::Arc;
+
+use base::Now;
+use checker::adversary::{Filter, Pass, filter};
+use mesh::{Command, Core, Cursor, Frame, Input, Reply, Start};
 use sim::{Disk, Node, Role, Settings, World};
 use store::{Disk as _, FileName};
 
@@ -223,6 +227,46 @@ fn a_cursor_from_just_after_a_burst_is_cleared_after_a_refill() {
     let cursor = outlast_a_burst(&mut world);
     replace_each_disk(&mut world, |_| Disk::default());
     assert!(!is_told(&mut world, &cursor), "it is told in vain");
+}
+
+/// Takes no publish.
+struct Unwilling;
+
+impl Filter for Unwilling {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if !matches!(&input, Input::Frame { frame: Frame::Request(it), .. } if !it.work.is_read()) {
+            pass.inward(input);
+        }
+    }
+}
+
+/// It leaves the same notes as the burst above: those of the one keeper that the cursor had not read.
+#[test]
+fn a_cursor_is_told_of_a_message_that_was_in_flight_though_two_of_its_keepers_are_refilled() {
+    let mut world = World::new(Settings { stores: 5, retention: RETENTION, ..Settings::default() });
+    let keepers = crate::readers::keepers(&world);
+    for &spare in &keepers[3..] {
+        world.set_build(spare, Arc::new(|it, now| filter(Box::new(Core::new(it, now)), Unwilling)));
+    }
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let record = world.seal(keepers[0], world.now(), &topic(0), b"in flight");
+    world.run_for(SECOND);
+    world.publish(keepers[0], &topic(0), b"read").unwrap();
+    let cut = world.partition(&keepers[..1], sim::Blocks::Both);
+    let call = world.command(keepers[0], Command::Publish(record));
+    let cursor = latest(&mut world);
+    world.heal(cut);
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    world.run_for(2 * RETENTION);
+    for &home in &keepers[1..3] {
+        world.kill(home);
+        world.swap_disk(home, Disk::default());
+    }
+    keepers[1..3].iter().for_each(|&home| world.start(home));
+    world.run_for(30 * SECOND);
+    world.kill(keepers[0]);
+    assert!(is_told(&mut world, &cursor));
 }
 
 /// The two may have had a message with a third keeper that denies it, so the stream waits for them.
