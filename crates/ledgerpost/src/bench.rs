@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use lab::bench::Options;
-use lab::cluster::Setting;
+use lab::cluster::{Cores, Setting};
 
 use crate::resize::Resize;
 
@@ -33,6 +33,9 @@ pub struct Args {
     // the baseline. See journal/baseline.md.
     #[arg(long)]
     no_adversaries: bool,
+    /// Cores that only the file's adversaries use, even if they are left out. A quarter by default.
+    #[arg(long, value_name = "N")]
+    adversary_cores: Option<usize>,
     /// Overrides a key of every node's config, as in `--set ledger.gift=0`.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
@@ -48,7 +51,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut scratch = tempfile::Builder::new().prefix("ledgerpost-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| scratch.path().to_owned());
     let binary = args.program.map_or_else(std::env::current_exe, Ok)?;
-    let options = Options { binary, dir, settings: args.settings, record: args.record };
+    let (settings, record) = (args.settings, args.record);
+    let mut options = Options { binary, dir, settings, record, adversary_cores: None };
     let (text, violations) =
         if let Some(mut workload) = args.resize.load_community(&args.workload)? {
             ensure!(options.record.is_none(), "--record does not apply to a community");
@@ -58,6 +62,9 @@ pub fn run(args: Args) -> Result<()> {
         } else {
             let mut workload = args.resize.load(&args.workload)?;
             workload.network.cells = args.cells.or(workload.network.cells);
+            if !workload.adversaries.is_empty() {
+                options.adversary_cores = Cores::set_aside(args.adversary_cores)?;
+            }
             if args.no_adversaries {
                 workload.adversaries.clear();
             }

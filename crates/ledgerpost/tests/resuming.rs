@@ -85,8 +85,13 @@ fn the_bench_finds_that_a_community_hears_everything_across_a_crash() {
     (workload.duration_s, workload.community.users) = (1.0, 50);
     workload.community.audiences = vec![50, 5, 1];
     let (binary, dir) = (env!("CARGO_BIN_EXE_ledgerpost").into(), tempfile::tempdir().unwrap());
-    let options =
-        lab::bench::Options { binary, dir: dir.path().into(), settings: Vec::new(), record: None };
+    let options = lab::bench::Options {
+        binary,
+        dir: dir.path().into(),
+        settings: Vec::new(),
+        record: None,
+        adversary_cores: None,
+    };
     let report = lab::community::run(&workload, &options).unwrap();
     let have_heard = [&report.fresh, &report.resumed].map(|it| it.listening.deliveries > 400);
     assert!(report.violations.is_empty() && have_heard == [true; 2], "{}", report.render(false));

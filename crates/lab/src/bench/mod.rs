@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use client::Endpoint;
 
-use crate::cluster::{Cluster, Member, Setting, Shape, interruption};
+use crate::cluster::{Cluster, Cores, Member, Setting, Shape, interruption};
 use checker::plan::{Gang, Plan};
 use checker::report::Report;
 use checker::workload::{AdversaryKind, Churn, Joining, Network, Workload};
@@ -32,6 +32,8 @@ pub struct Options {
     pub settings: Vec<Setting>,
     /// Where to write a JSON line for each operation.
     pub record: Option<PathBuf>,
+    /// Without these, adversaries share the honest nodes' cores.
+    pub adversary_cores: Option<Cores>,
 }
 
 /// Blocks until the run is over or interrupted. Progress goes to standard error.
@@ -52,7 +54,8 @@ pub fn run(workload: Workload, options: &Options) -> Result<Report> {
     let shape = Shape { nodes: nodes as usize, stores: stores as usize, adversaries, seed };
     let mut settings = Setting::of(&plan.workload.network);
     settings.extend_from_slice(&options.settings);
-    let cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
+    let mut cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
+    cluster.adversary_cores = options.adversary_cores;
 
     let endpoints = endpoints(&plan, cluster.nodes());
     let bench = Bench::new(plan, cluster, endpoints)?;

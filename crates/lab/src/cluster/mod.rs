@@ -1,5 +1,6 @@
 //! A local network of real nodes, one process each, with the means to break it.
 
+mod cores;
 mod manifest;
 mod ports;
 mod process;
@@ -21,6 +22,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use checker::workload::AdversaryKind;
+pub use cores::Cores;
 pub use manifest::{Manifest, Member, Role};
 pub use ports::Claim;
 pub use process::Process;
@@ -92,6 +94,8 @@ pub struct Cluster {
     /// The stores that start together. The others join one by one.
     founding_stores: usize,
     ready_within: Duration,
+    /// Where adversaries run, from their next start.
+    pub adversary_cores: Option<Cores>,
     _ports: Option<Claim>,
     _lock: File,
 }
@@ -142,6 +146,7 @@ impl Cluster {
             binary: binary.to_owned(),
             founding_stores,
             ready_within: READY_WITHIN,
+            adversary_cores: None,
             _ports: Some(ports),
             _lock: lock,
         })
@@ -206,8 +211,12 @@ impl Cluster {
         self.kill(node);
         let member = &mut self.manifest.nodes[node];
         let mut command = Command::new(&self.binary);
-        let process =
-            Process::spawn(command.args(["node", "--config"]).arg(&member.config), &member.log)?;
+        command.args(["node", "--config"]).arg(&member.config);
+        let mut spawn = || Process::spawn(&mut command, &member.log);
+        let process = match (self.adversary_cores, &member.roles[..]) {
+            (Some(cores), [Role::Adversary(_)]) => cores.run(spawn),
+            _ => spawn(),
+        }?;
         member.pid = process.pid();
         self.processes[node] = Some(process);
         Ok(())

@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
+use super::Cores;
 use super::manifest::ADVERSARY;
 use checker::adversary::{forgetter, wrap};
 use checker::workload::AdversaryKind;
@@ -21,8 +22,8 @@ const FORGETS_AFTER: &str = "forgets-after.json";
 /// Identities that one process runs at once. Each lasts about 4 s.
 const MAX_SYBILS: usize = 512;
 /// The kernel shares the CPU by threads, and a crowd of sybils has hundreds. A real flood has its own
-/// machines, and cannot take the honest nodes' CPU, nor the load generator's. So only this many at
-/// once have a node's priority. With less, a few on a busy machine would not get to ask.
+/// machines, and cannot take the honest nodes' CPU, nor the load generator's. So where they share
+/// cores, only this many at once have a node's priority. With less, a few on a busy machine would not get to ask.
 const EQUAL_SYBILS: usize = 16;
 const CROWD_NICENESS: i32 = 10;
 
@@ -45,7 +46,7 @@ pub fn serve(config: Config) -> Result<()> {
 /// Answers each connection to the API's port with a new stranger, which has its own key and socket
 /// and lasts as long as the connection.
 fn host_sybils(config: Config) -> Result<()> {
-    let front = config.api.listen;
+    let (front, shares_cores) = (config.api.listen, !Cores::are_our_own()?);
     let (listen, any_port) =
         ((config.listen.ip(), 0).into(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
     let mut config = Config { credential: None, listen, address: Vec::new(), irc: None, ..config };
@@ -61,7 +62,7 @@ fn host_sybils(config: Config) -> Result<()> {
             let (client, _) = listener.accept().await?;
             let identity = Arc::new(Identity::from_seed(node::files::random()));
             let launch = Launch { identity, ..template.clone() };
-            let is_crowded = MAX_SYBILS - places.available_permits() > EQUAL_SYBILS;
+            let is_crowded = shares_cores && MAX_SYBILS - places.available_permits() > EQUAL_SYBILS;
             tokio::spawn(async move {
                 if let Err(error) = impersonate(launch, client, is_crowded).await {
                     tracing::error!("a sybil failed: {error:#}");

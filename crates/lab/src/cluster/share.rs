@@ -41,6 +41,7 @@ impl Cluster {
             binary: binary.to_owned(),
             founding_stores: shape.stores,
             ready_within: READY_WITHIN,
+            adversary_cores: None,
             _ports: None,
             _lock: lock,
         })
