@@ -34,7 +34,7 @@ const REQUEST_BYTES: usize = 64;
 #[derive(Default)]
 pub struct Tips {
     ears: Map<TopicId, Box<Ear>>,
-    /// How many of them each link listens at.
+    /// How many of them each link listens at, for all links that have listened or informed.
     taken: Map<LinkId, usize>,
     unsettled: Unsettled,
     /// What this keeper has just stored.
@@ -143,7 +143,10 @@ impl Tips {
     }
 
     pub fn on_link_down(&mut self, now: Instant, link: LinkId) {
-        self.taken.swap_remove(&link);
+        // Anybody can make links and end them, so that must not cost a look at every topic.
+        if self.taken.swap_remove(&link).is_none() {
+            return;
+        }
         for (&topic, ear) in &mut self.ears {
             let before = ear.listeners.len() + ear.informants.len();
             ear.listeners.retain(|it| it.0 != link);
@@ -232,6 +235,7 @@ impl Tips {
                     Frame::Overhear { topic, interest: Interest { recalls, ..interest } },
                 );
                 ear.informants.push((link, interest));
+                self.taken.entry(link).or_default();
             }
         }
         ear.informants.shrink_to_fit();

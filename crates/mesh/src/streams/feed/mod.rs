@@ -250,11 +250,14 @@ impl Feeds {
 
     /// Returns whether it led to a root.
     pub fn on_link_down(&mut self, link: LinkId) -> bool {
+        if self.taken.swap_remove(&link).unwrap_or(0) == 0 {
+            return false;
+        }
         self.feeds.retain(|_, feed| {
             feed.roots.retain(|root| root.sink.link != link);
             !feed.roots.is_empty()
         });
-        self.taken.swap_remove(&link).is_some_and(|roots| roots > 0)
+        true
     }
 
     /// Ends the feeds of topics that this node no longer keeps as it did.
