@@ -74,8 +74,24 @@ Nobody rings if the keepers that hold the watcher are all on the far side. With 
 On the small side of a partition the keepers stay silent, or nearly all their watchers would read after the heal. A keeper judges that by its other fellows.
 So four neighbours on the ring that are cut off together can ring in vain, which costs each of their watchers one read.
 
+## What it costs
+
+One simulated run on the real transport: 384 stores and 256 relays in 64 cells, at 40 ms and 2% loss. Each relay watched one topic, read it, and was rung for it three times.
+Probes went on meanwhile, so reads and acknowledgements are differences from an idle spell, and good to about 3 packets.
+
+| | its own packets | second copies | acknowledgements |
+|---|---|---|---|
+| a watcher | 8.9 | 4.4 | about 1 |
+| the read after it | about 10 | 0 | about 2 |
+| three bells and their answers | 10.4 | 0 | 4 to 8 |
+
+So subscribing takes about 26 packets on idle machines, where a feed took about 45 on real ones. A watcher's request was at first sent twice, as a publish is, which made that 31. Its proofs still are.
+
+Five stores took 12,000 watchers, and then one lost power and two their disks, in turn. Each was ready after 3.5 s, and no bell rang. The next message in each of the 3,000 topics rang all its four listeners.
+
 ## Left to do
 
 - A keeper forgets who has said `Stop` when it restarts, and rings again for its last ten minutes. Saving the oldest unanswered arrival would spare most of that.
 - Each store's flag is a record of its own in the directory, beside its listing. A store that joins sends both together, since a second wave of gossip cost each relay half as many frames again.
 - A full store takes no watcher, nor does one where the operator's allowance is spent.
+- Witnesses keep their state, since streams with a feed are as they were. Nor is a crowd with a feed paced when its root dies.
