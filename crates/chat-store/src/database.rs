@@ -30,6 +30,7 @@ pub struct Database {
     /// It was [opened](Self::open_plain) so.
     is_plain: bool,
     writes: Cell<Writes>,
+    syncs: Cell<u64>,
     /// That of the last transaction, if it has a [log](wal).
     serial: Cell<Option<i32>>,
     /// Of what each row is that could not be decoded.
@@ -137,8 +138,8 @@ impl Database {
     }
 
     fn new(path: &Path, connection: Connection) -> Self {
-        let (is_plain, writes, serial, damage) = Default::default();
-        Self { path: path.into(), connection, is_plain, writes, serial, damage }
+        let (is_plain, writes, syncs, serial, damage) = Default::default();
+        Self { path: path.into(), connection, is_plain, writes, syncs, serial, damage }
     }
 
     /// Names the file in any error.
@@ -253,10 +254,16 @@ impl Database {
 
     /// Syncs all that has been committed, in a file whose commits do not.
     pub fn sync(&self) -> Result<()> {
+        self.syncs.update(|it| it + 1);
         // SQLite syncs only at a commit that has written something.
         let write = self.next_stamp();
         let sql = format!("PRAGMA synchronous = FULL; {write}; PRAGMA synchronous = NORMAL");
         self.naming(|| Ok(self.connection.execute_batch(&sql)?))
+    }
+
+    /// How often it has been [synced](Self::sync).
+    pub fn syncs(&self) -> u64 {
+        self.syncs.get()
     }
 
     /// Gives each row to `visit`, for as long as that returns true.

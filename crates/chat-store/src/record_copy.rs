@@ -3,8 +3,9 @@
 //! Stores drop a record that nobody renews. So once a room's nodes have been off for long, only they have its
 //! roles, bans and keys. The copy is replaced at one stroke, soon after a change, on a thread of its own.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::thread::JoinHandle;
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -42,7 +43,7 @@ pub struct RecordCopy {
     is_stale: bool,
     clock: Clock,
     due: Instant,
-    writer: Option<JoinHandle<Result<usize>>>,
+    writer: Option<Receiver<Result<usize>>>,
     /// Why the last read or write has failed.
     pub failure: Option<String>,
 }
@@ -78,9 +79,9 @@ impl RecordCopy {
     }
 
     /// Does what is due. Once it returns the file's rows, the next commit must have those that still matter.
-    pub fn tend(&mut self) -> Rows {
-        if let Some(writer) = self.writer.take_if(|it| it.is_finished()) {
-            let written = writer.join().expect("it does not panic");
+    pub fn tend(&mut self, spawn: impl FnOnce(Box<dyn FnOnce() + Send>) -> io::Result<()>) -> Rows {
+        if let Some(written) = self.writer.as_ref().and_then(|it| it.try_recv().ok()) {
+            self.writer = None;
             let bytes = self.note(written);
             self.is_stale |= bytes.is_none();
             self.due =
@@ -95,9 +96,9 @@ impl RecordCopy {
             return rows.unwrap_or_default();
         }
         if self.is_stale {
-            let (job, thread) = (self.job.clone(), std::thread::Builder::new().name(FILE.into()));
-            match thread.spawn(move || job.write()) {
-                Ok(writer) => (self.writer, self.is_stale) = (Some(writer), false),
+            let (job, (result, writer)) = (self.job.clone(), channel());
+            match spawn(Box::new(move || _ = result.send(job.write()))) {
+                Ok(()) => (self.writer, self.is_stale) = (Some(writer), false),
                 Err(error) => _ = self.note::<()>(Err(error.into())),
             }
         }
@@ -116,7 +117,7 @@ impl RecordCopy {
 
 impl Drop for RecordCopy {
     fn drop(&mut self) {
-        let has_failed = self.writer.take().is_some_and(|it| !matches!(it.join(), Ok(Ok(_))));
+        let has_failed = self.writer.take().is_some_and(|it| !matches!(it.recv(), Ok(Ok(_))));
         if self.has_been_read && (self.is_stale || has_failed) {
             self.note(self.job.write());
         }

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Stamp;
-use chat_store::record_copy::RecordCopy;
+use chat_store::record_copy::{self, RecordCopy};
 use chat_store::timeline::{Kept, Room, Timeline};
 use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, Saved, Scope};
 
-use crate::host::Driver;
+use crate::host::{Driver, Host};
 use crate::wrapping;
 
 pub struct Messages {
@@ -58,8 +58,8 @@ impl Messages {
         Ok(Self { record_copy, timeline, placing, room_changes, account_changes, started })
     }
 
-    pub fn tick(&mut self, driver: &mut Driver) -> Result<()> {
-        driver.recall(self.record_copy.tend());
+    pub fn tick(&mut self, host: &dyn Host, driver: &mut Driver) -> Result<()> {
+        driver.recall(self.record_copy.tend(|work| host.spawn(record_copy::FILE, work).map(drop)));
         self.timeline.check_index()?;
         self.timeline.must_sync |= !self.timeline.is_synced();
         Ok(())
@@ -122,6 +122,11 @@ impl Messages {
             false if !self.timeline.room(room).has_history => at < self.started,
             false => at < self.started && message.sent_at <= self.started + mesh::MAX_AHEAD,
         })
+    }
+
+    /// Whether an earlier run may have had it.
+    pub fn may_predate_start(&self, message: &Message) -> bool {
+        message.published <= self.started + mesh::MAX_AHEAD
     }
 
     /// Judges those posts anew. Many leave the room busy.

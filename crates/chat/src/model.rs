@@ -59,13 +59,17 @@ impl Model {
         let (clock, started) = (host.clock().clone(), host.clock().wall());
         let registry = Registry::open(&files.registry, host.users().progress().has_accounts)?;
         let remedy = || format!("if {} never will open, move it away", files.timeline.display());
-        let mut timeline = Timeline::open(&files.timeline, clock.clone()).with_context(remedy)?;
+        let seed = u64::from_le_bytes(*host.random().first_chunk().expect("it has 32 bytes"));
+        let mut timeline =
+            Timeline::open(&files.timeline, clock.clone(), seed).with_context(remedy)?;
         damaged.into_iter().for_each(|room| timeline.set_aside(room));
         let (is_copied, is_sound) = (Driver::is_irreplaceable, Driver::is_sound);
         let copy = RecordCopy::new(&files.record_copy, &files.timeline, clock, is_copied, is_sound);
         let mut driver =
             open_driver(&*host, network(host.id(), membership), &registry, &mut timeline)?;
         let notes = Notes::open(host.clone(), &timeline.database, &mut driver)?;
+        // The users' log may have accounts that their file lacks.
+        driver.await_accounts(true);
         let accounts = Accounts::open(host.clone(), registry, locals, &driver)?;
         let messages = Messages::open(timeline, copy, &driver, accounts.ids(), started)?;
         if notes.has_siblings() {

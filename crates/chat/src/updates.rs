@@ -243,7 +243,8 @@ fn tell(
         return Ok(0);
     }
     let Some(Amendment { message, emoji, .. }) = amendment else {
-        updates.rebuilt |= kept.position <= Some(view.timeline.room(room).dropped);
+        updates.rebuilt |= kept.position <= Some(view.timeline.room(room).dropped)
+            || (!in_lines && may_be_from_earlier_stay(view, kept));
         return Ok(push(&mut updates.messages, view.message(kept)?));
     };
     let target = view.visible(room, message)?;
@@ -275,6 +276,18 @@ fn tell(
             aside.map_or(0, |it| push(&mut updates.asides, it))
         }
     })
+}
+
+/// Whether the room held the message before the account's join, and an earlier run may have told of it. The file
+/// that knew of that may have been lost while the account was out of the room, and no cursor would show it now.
+fn may_be_from_earlier_stay(view: View, kept: &Kept) -> bool {
+    let (me, joined) = (view.asker.account, view.account().rooms[&kept.room].at);
+    view.accounts.has_past(me)
+        && view.messages.may_predate_start(&kept.message)
+        && view
+            .timeline
+            .arrival(kept.room, me, joined)
+            .is_some_and(|it| kept.number <= it.backlog_end)
 }
 
 /// What a room held before the account came is no news. Where the numbers cannot tell, as in history, the

@@ -14,7 +14,7 @@ const LAYERS: &[&[&str]] = &[
     &["sim", "users", "chat-store", "push"],
     &["sessions", "door"],
     &["chat"],
-    &["gateway", "irc"],
+    &["gateway", "irc", "rooms-sim"],
     &["node"],
     &["lab"],
     &["ledgerpost"],

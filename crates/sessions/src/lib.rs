@@ -61,6 +61,7 @@ use users::{KEYS_FOLDER, Place, Pools, User, Users};
 
 pub use config::{Blocked, Config};
 pub use host::{Host, Traffic};
+pub use hub::Shown;
 pub use mailbox::{Delivery, Item, MAX_LINES, MESSAGE_OVERHEAD, Mail, size};
 pub use publishing::Time;
 pub use reads::Read;
@@ -69,7 +70,7 @@ pub use switch::{Line, Switch};
 
 use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::{Stamper, Steps};
-use hub::{Hub, Shown};
+use hub::Hub;
 use key_log::Keys;
 use topics::Topics;
 use trails::Trails;

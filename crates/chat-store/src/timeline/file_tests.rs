@@ -49,7 +49,7 @@ fn with_failing_reads<T>(failing: Range<usize>, work: impl FnOnce() -> T) -> (T,
 }
 
 fn reopen(dir: &TempDir) -> Result<Timeline> {
-    Timeline::open(&dir.path().join(FILE), Clock::machine())
+    Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..))
 }
 
 fn files(dir: &TempDir) -> Vec<PathBuf> {

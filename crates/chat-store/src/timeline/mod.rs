@@ -24,6 +24,7 @@ mod rows;
 mod writing;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -139,7 +140,7 @@ const SCHEMA: &str = "
 const LATEST: Position = Position(rooms::MAX_POSITION / 4 * 3);
 /// A run's first number is at least the time plus the file's random *shift*, which is below this. So
 /// JavaScript holds each number exactly, and a restored file does not give out the same ones again.
-const MAX_SHIFT: i64 = 1 << 52;
+const MAX_SHIFT: u64 = 1 << 52;
 /// In place of a number, for history that is to get one in its order.
 const AWAITED: Number = Number(i64::MAX as u64);
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
@@ -151,6 +152,7 @@ const COLUMNS: &str =
 pub struct Timeline {
     pub database: Database,
     clock: Clock,
+    seed: u64,
     rooms: HashMap<RoomId, Room>,
     unsaved: BTreeSet<RoomId>,
     digests: HashMap<RoomId, marks::Digests>,
@@ -229,7 +231,8 @@ pub struct Kept {
 }
 
 impl Timeline {
-    pub fn open(path: &Path, clock: Clock) -> Result<Self> {
+    /// The `seed` is random, and stays secret.
+    pub fn open(path: &Path, clock: Clock, seed: u64) -> Result<Self> {
         let (database, now) = (Database::open(path, SCHEMA)?, clock.wall());
         if !database.begin_shrinking()? {
             let path = path.display();
@@ -237,10 +240,9 @@ impl Timeline {
         }
         take_back_wild_positions(&database)?;
         // A file that has runs and no such row began its numbers at the time.
-        let sql =
-            "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), abs(random() % ?)
+        let sql = "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), ?
             WHERE NOT EXISTS (SELECT 1 FROM file)";
-        database.write(sql, [integer(now.0), MAX_SHIFT])?;
+        database.write(sql, [now.0, scatter(seed, 0) % MAX_SHIFT].map(integer))?;
         let sql = "SELECT born, shift, (SELECT max(last) FROM runs) FROM file";
         let read = |row: &Row| Ok([unsigned(row, 0)?, unsigned(row, 1)?, unsigned(row, 2)?]);
         let Some([Some(born), Some(shift), last]) = database.one(sql, [], read)? else {
@@ -279,6 +281,7 @@ impl Timeline {
             first,
             born: Number(born),
             has_nameless_room,
+            seed,
             ..Self::over(database, clock)
         };
         for (id, room) in listed {
@@ -301,6 +304,7 @@ impl Timeline {
             reviews: VecDeque::new(),
             database,
             clock,
+            seed: 0,
             rooms: HashMap::new(),
             unsaved: BTreeSet::new(),
             digests: HashMap::new(),
@@ -419,6 +423,10 @@ fn take_back_wild_positions(database: &Database) -> Result<()> {
     ]
     .iter()
     .try_for_each(|sql| database.write(sql, []).map(drop))
+}
+
+fn scatter(seed: u64, value: u64) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, value))
 }
 
 fn unsigned(row: &Row, column: usize) -> Result<Option<u64>> {

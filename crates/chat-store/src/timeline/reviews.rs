@@ -74,7 +74,9 @@ impl Timeline {
             let kept = self.row(room, *row)?;
             self.forget_digests(room, kept.message.published..=kept.message.published);
             self.note_lifetime(room, &kept.message)?;
-            if self.show(&kept)? {
+            // A lost copy of the file may have told of a message that here had yet to be placed.
+            let is_gone = !kept.is_shown && kept.message.post.body.content.amendment().is_none();
+            if self.show(&kept)? || is_gone {
                 self.tell(&kept)?;
             }
         }

@@ -17,7 +17,7 @@ fn stopped_at(wall: Stamp) -> Clock {
 
 pub(super) fn open() -> (Timeline, tempfile::TempDir) {
     let dir = tempfile::tempdir().unwrap();
-    (Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap(), dir)
+    (Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap(), dir)
 }
 
 pub(super) fn post(author: u8, age: Duration, content: Content) -> Message {
@@ -216,7 +216,8 @@ fn a_retraction_counts_for_its_author_until_its_time() {
 fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join(FILE);
-    let mut timeline = Timeline::open(&path, stopped_at(clock::wall_clock() + HOUR)).unwrap();
+    let mut timeline =
+        Timeline::open(&path, stopped_at(clock::wall_clock() + HOUR), fastrand::u64(..)).unwrap();
     timeline.end_history(ROOM).unwrap();
     timeline.commit().unwrap();
     let take = |timeline: &mut Timeline, count| {
@@ -230,7 +231,7 @@ fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() 
     let lost = take(&mut timeline, 3);
     drop(timeline);
 
-    let mut timeline = Timeline::open(&path, Clock::machine()).unwrap();
+    let mut timeline = Timeline::open(&path, Clock::machine(), fastrand::u64(..)).unwrap();
     take(&mut timeline, 5);
     assert_eq!(timeline.since(ROOM, lost, Number::MAX, 9).unwrap().len(), 5);
     assert!(!timeline.has_given(lost).unwrap());
@@ -241,7 +242,8 @@ fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() 
 fn a_power_cut_that_takes_all_that_is_unsynced_has_no_number_given_twice() {
     const DIR: &str = "LEDGERPOST_TEST_TIMELINE";
     if let Some(dir) = std::env::var_os(DIR).map(std::path::PathBuf::from) {
-        let mut timeline = Timeline::open(&dir.join(FILE), stopped_at(NOW)).unwrap();
+        let mut timeline =
+            Timeline::open(&dir.join(FILE), stopped_at(NOW), fastrand::u64(..)).unwrap();
         for _ in 0..9 {
             (0..UNSYNCED / 2).for_each(|_| _ = timeline.next_number());
             timeline.commit().unwrap();
@@ -253,7 +255,7 @@ fn a_power_cut_that_takes_all_that_is_unsynced_has_no_number_given_twice() {
     let dir = tempfile::tempdir().unwrap();
     let [path, log, trace, told] =
         [FILE, "rooms.db-wal", "trace", "told"].map(|it| dir.path().join(it));
-    Timeline::open(&path, stopped_at(NOW)).unwrap().commit().unwrap();
+    Timeline::open(&path, stopped_at(NOW), fastrand::u64(..)).unwrap().commit().unwrap();
     let mut strace = std::process::Command::new("strace");
     strace.args(["-fy", "-s0", "-etrace=pwrite64,fsync,fdatasync", "-o"]).arg(&trace);
     strace.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
@@ -272,7 +274,7 @@ fn a_power_cut_that_takes_all_that_is_unsynced_has_no_number_given_twice() {
     assert!(synced < written, "every commit waits for the disk");
     std::fs::File::options().write(true).open(log).unwrap().set_len(synced).unwrap();
     let told: u64 = std::fs::read_to_string(told).unwrap().parse().unwrap();
-    let timeline = Timeline::open(&path, stopped_at(NOW)).unwrap();
+    let timeline = Timeline::open(&path, stopped_at(NOW), fastrand::u64(..)).unwrap();
     assert!(
         timeline.first > Number(told),
         "it gives out {} numbers again",
@@ -356,7 +358,8 @@ fn a_room_has_positions_left_after_the_last_time_and_after_a_file_that_used_them
     }
     timeline.commit().unwrap();
 
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     for _ in 0..3 {
         let message = Message { sent_at: Stamp::MAX, published: Stamp::MAX, ..text(HOUR, "word") };
         timeline.keep(ROOM, message, true, true).unwrap();
@@ -372,7 +375,7 @@ fn the_log_of_a_kill_is_played_onto_its_own_file_and_not_onto_a_restored_one() {
     drop(timeline);
     let path = dir.path().join(FILE);
     let run = |count| {
-        let mut timeline = Timeline::open(&path, Clock::machine()).unwrap();
+        let mut timeline = Timeline::open(&path, Clock::machine(), fastrand::u64(..)).unwrap();
         (0..count).for_each(|_| timeline.keep(ROOM, text(HOUR, "word"), true, true).unwrap());
         timeline.commit().unwrap();
         timeline
@@ -385,7 +388,8 @@ fn the_log_of_a_kill_is_played_onto_its_own_file_and_not_onto_a_restored_one() {
         let left = tempfile::tempdir().unwrap();
         std::fs::copy(dir.path().join("rooms.db-wal"), left.path().join("rooms.db-wal")).unwrap();
         std::fs::write(left.path().join(FILE), file).unwrap();
-        let timeline = Timeline::open(&left.path().join(FILE), Clock::machine()).unwrap();
+        let timeline =
+            Timeline::open(&left.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
         assert_eq!(find(&timeline, "word"), count);
         assert_eq!(timeline.has_given(killed.number()).unwrap(), count == 34);
     }
@@ -403,7 +407,8 @@ fn a_room_with_a_few_positions_left_is_placed_anew_only_once() {
     for start in 0..3 {
         timeline.commit().unwrap();
         drop(timeline);
-        timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+        timeline =
+            Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
         assert!(start == 0 || timeline.unplaced.is_empty(), "start {start} repeats messages");
         (0..3).for_each(|_| timeline.keep(ROOM, text(HOUR, "word"), true, true).unwrap());
         timeline.place(ROOM).unwrap();
@@ -472,7 +477,8 @@ fn a_flood_of_long_messages_is_indexed_later_as_it_then_stands_even_after_a_rest
     assert_eq!(mentions.len(), 3);
     timeline.commit().unwrap();
     drop(timeline);
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     assert_eq!(look_up(&mut timeline, "seed", 9, usize::MAX), Some(3));
 }
 
@@ -503,7 +509,8 @@ fn a_long_review_is_done_in_parts_and_a_restart_loses_none() {
     assert!((500..1000).contains(&find(&timeline, "spam")));
     timeline.commit().unwrap();
     drop(timeline);
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     while timeline.unreviewed.contains(&ROOM) {
         timeline.review_next(ROOM, shows).unwrap();
     }
@@ -537,7 +544,8 @@ fn a_voiced_kana_is_another_word_in_an_earlier_versions_index_too() {
     }
     timeline.database.commit().unwrap();
     drop(timeline);
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     assert_eq!(found(&mut timeline), [0, 1, 1].map(Some));
 }
 
@@ -579,7 +587,8 @@ fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
     timeline.commit().unwrap();
     drop(timeline);
 
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     timeline.keep(ROOM, all[0].clone(), true, true).unwrap();
     assert_eq!(timeline.room(ROOM).end, Position(all[0].sent_at.0));
     while timeline.sweep().unwrap() {}
@@ -613,7 +622,8 @@ fn a_reply_is_found_though_an_earlier_release_has_indexed_it() {
     }
     timeline.database.commit().unwrap();
     drop(timeline);
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     while timeline.index_next().unwrap() {}
     let take = |_, id| {
         found.push(id);
@@ -643,7 +653,8 @@ fn mentions_that_an_earlier_release_did_not_index_are_counted() {
     }
     timeline.database.commit().unwrap();
     drop(timeline);
-    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine()).unwrap();
+    let mut timeline =
+        Timeline::open(&dir.path().join(FILE), Clock::machine(), fastrand::u64(..)).unwrap();
     let (revision, mut count) = (timeline.room(ROOM).revision, 0);
     while timeline.index_next().unwrap() {}
     let aliases = rooms::text::Mention::of(asker, "Bob").into_iter().map(|it| (it, ALWAYS));
@@ -656,4 +667,21 @@ fn mentions_that_an_earlier_release_did_not_index_are_counted() {
         .unwrap();
     assert_eq!(count, 3);
     assert!(timeline.room(ROOM).revision > revision, "a count from before is kept");
+}
+
+/// While one member's clock is fast, the others' messages are dated a microsecond apart.
+#[test]
+fn history_keeps_its_order_though_another_room_has_its_positions() {
+    let ((mut timeline, _dir), other) = (open(), RoomId(MessageId([2; 16])));
+    let mut sent = Vec::new();
+    for room in [other, ROOM] {
+        for sent_at in (0..20).map(|it| NOW + Duration::from_micros(it)) {
+            let message = post(1, HOUR, Content::Text("x".into()));
+            sent.extend((room == ROOM).then_some(message.post.id));
+            timeline
+                .keep(room, Message { sent_at, published: sent_at, ..message }, true, true)
+                .unwrap();
+        }
+    }
+    assert!(sent.is_sorted_by_key(|it| timeline.post(ROOM, *it).unwrap().unwrap().position));
 }

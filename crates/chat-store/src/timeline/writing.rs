@@ -1,6 +1,5 @@
 //! Keeps posts, and gives them their positions and numbers.
 
-use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,7 +7,7 @@ use base::Stamp;
 use rooms::record::{Amendment, Content, Ids};
 use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, text};
 
-use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
+use super::{AWAITED, Kept, LATEST, Room, Timeline, integer, scatter, unsigned};
 
 /// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
 const LATE: Duration = Duration::from_secs(10);
@@ -47,9 +46,8 @@ impl Timeline {
                 .map(drop);
         }
         self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", key)?;
-        let position = (!room.has_history)
-            .then(|| self.take_position(id, Position::ZERO, *sent_at))
-            .transpose()?;
+        let position =
+            (!room.has_history).then(|| self.place_in_history(id, *sent_at)).transpose()?;
         let amendment = post.body.content.amendment();
         let row = self.database.insert(
             "INSERT INTO posts
@@ -247,6 +245,19 @@ impl Timeline {
         }
     }
 
+    /// Above the post that was sent last before it, which may have had to move on from its own time.
+    fn place_in_history(&mut self, id: RoomId, sent_at: Stamp) -> Result<Position> {
+        let (room, mut lowest) = (self.room(id), Position::ZERO);
+        if room.end >= Position::at(sent_at) {
+            let sql = "SELECT position FROM posts INDEXED BY by_time
+                WHERE room = ? AND sent_at <= ? ORDER BY sent_at DESC, rowid DESC LIMIT 1";
+            let before =
+                self.rows(id).one(sql, (room.key, integer(sent_at.0)), |it| unsigned(it, 0))?;
+            lowest = before.flatten().map_or(lowest, |it| Position(it + 1));
+        }
+        self.take_position(id, lowest, sent_at)
+    }
+
     /// One close to `sent_at`, and from `lowest` up, that no post of any room has. So it can name a row of
     /// the index.
     fn take_position(&mut self, id: RoomId, lowest: Position, sent_at: Stamp) -> Result<Position> {
@@ -254,7 +265,7 @@ impl Timeline {
         let (mut position, mut spread) = (wanted, 1);
         while !self.vacate(position)? {
             // Steps of one would let a flood of equal times cost its square.
-            position = wanted + 1 + RandomState::new().hash_one(position) % spread;
+            position = wanted + 1 + scatter(self.seed, position.0) % spread;
             spread *= 2;
         }
         let time = sent_at.min(self.clock.wall());

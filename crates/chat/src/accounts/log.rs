@@ -33,6 +33,7 @@ impl Accounts {
         self.retire_orphans(driver)?;
         let mut accounts = self.host.users().accounts();
         accounts.retain(|(user, it)| self.by_user.get(&user.key) != Some(&it.id));
+        accounts.sort_by_key(|(_, it)| it.id);
         for (user, _) in &accounts {
             if let Some(old) = self.by_user.get(&user.key).copied() {
                 self.retire(driver, old)?;
@@ -42,6 +43,7 @@ impl Accounts {
         for (user, it) in accounts {
             self.serve_account(driver, &user, it.id, Identity::from_seed(it.key.0))?;
         }
+        driver.await_accounts(false);
         Ok(())
     }
 
@@ -140,6 +142,7 @@ impl Accounts {
         };
         self.host.users().add_account(user, &key)?;
         let account = driver.add_account(make(key, user.name.clone()))?;
+        self.newcomers.insert(account);
         Ok(self.adopt(account, user).map(|()| account)?)
     }
 
@@ -154,6 +157,7 @@ impl Accounts {
         driver.add_account(account)?;
         let noted = self.host.users().import_account(&asker.user, &key);
         noted.inspect_err(|_| driver.drop_account(id))?;
+        self.newcomers.insert(id);
         self.retire(driver, asker.account)?;
         self.registry.remove_owner(asker.account)?;
         Ok(self.adopt(id, &asker.user)?)

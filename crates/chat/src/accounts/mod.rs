@@ -36,6 +36,8 @@ pub struct Accounts {
     by_user: HashMap<String, AccountId>,
     /// The keys of the users whose accounts cannot be loaded, and who must not get new ones.
     unserved: BTreeSet<String>,
+    /// Those that were made or imported since the start.
+    newcomers: BTreeSet<AccountId>,
     aliases: HashMap<AccountId, Aliases>,
     /// The [merges](users::Progress::merges) of the users' log that it has followed, once that is trusted.
     merges: Option<u64>,
@@ -51,9 +53,19 @@ impl Accounts {
         locals: Arc<Locals>,
         driver: &Driver,
     ) -> Result<Self> {
-        let (owners, by_user, unserved, aliases, merges, with_news) = Default::default();
-        let mut this =
-            Self { host, registry, locals, owners, by_user, unserved, aliases, merges, with_news };
+        let (owners, by_user, unserved, newcomers, aliases, merges, with_news) = Default::default();
+        let mut this = Self {
+            host,
+            registry,
+            locals,
+            owners,
+            by_user,
+            unserved,
+            newcomers,
+            aliases,
+            merges,
+            with_news,
+        };
         this.follow_admin(driver)?;
         let users = this.host.users().by_key();
         for (account, owner) in this.registry.owners()? {
@@ -73,6 +85,11 @@ impl Accounts {
 
     pub fn ids(&self) -> impl Iterator<Item = AccountId> {
         self.owners.keys().copied()
+    }
+
+    /// Whether an earlier run may have served it.
+    pub fn has_past(&self, account: AccountId) -> bool {
+        !self.newcomers.contains(&account)
     }
 
     pub fn of_user(&self, key: &str) -> Option<AccountId> {

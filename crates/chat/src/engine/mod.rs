@@ -178,6 +178,11 @@ impl Engine {
         }
     }
 
+    /// How often it has synced `rooms.db`. A power cut can take all that it has written there since the last time.
+    pub fn syncs(&self) -> u64 {
+        self.model.messages.timeline.database.syncs()
+    }
+
     fn view<'a>(&'a self, asker: &'a Asker) -> View<'a> {
         View::new(&self.model, asker)
     }
@@ -202,7 +207,7 @@ impl Engine {
     fn tick(&mut self) -> Result<()> {
         let Model { host, driver, accounts, messages, notes, uplink, .. } = &mut self.model;
         self.faults.lock().report(&accounts.registry, &messages.timeline);
-        messages.tick(driver)?;
+        messages.tick(&**host, driver)?;
         self.faults.lock().lacks_copy = messages.lacks_copy();
         uplink.ask_for_membership();
         accounts.retire_orphans(driver)?;

@@ -34,9 +34,9 @@ pub struct View<'a> {
     pub driver: &'a Driver,
     pub messages: &'a Messages,
     pub timeline: &'a Timeline,
-    accounts: &'a Accounts,
     pub uplink: &'a Uplink,
     pub notes: &'a Notes,
+    pub accounts: &'a Accounts,
     host: &'a dyn Host,
 }
 

@@ -121,31 +121,6 @@ async fn a_node_that_is_cut_off_refuses_whole_pages_and_private_sends() {
     assert_eq!(bob.texts(&room).await, ["before", "meanwhile"]);
 }
 
-#[tokio::test]
-async fn a_private_room_and_its_ban_outlive_the_stores_retention() {
-    let (cluster, _dir) = network(&["store.retention=\"12s\""]).await;
-    let (ada, bob, room) = pair(&cluster, "private").await;
-    ada.say(&room, "expires").await;
-    ada.call("remove", json!({ "room": room, "who": bob.id().await, "ban": true })).await;
-    let link = ada.call("link", json!({ "room": room })).await;
-    let client = client::Client::connect(ada.endpoint()).await.unwrap();
-    for _ in 0..2 {
-        client.publish("clock", "tick").await.unwrap();
-        eventually(0, async || {
-            client.history("clock", client::Start::Latest, 1).await.unwrap().messages.len()
-        })
-        .await;
-    }
-    let cy = Person::new(&cluster.nodes()[0], "cy").await;
-    cy.call("join", link).await;
-    assert_eq!(cy.texts(&room).await, [""; 0]);
-    let members = cy.call("members", json!({ "room": room })).await["members"].take();
-    let role = |id: String| {
-        members.as_array().unwrap().iter().find(|it| it["account"] == id).unwrap()["role"].clone()
-    };
-    assert_eq!([role(ada.id().await), role(bob.id().await)], [json!("owner"), json!(null)]);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn senders_who_retry_while_each_node_is_killed_leave_every_message_once_and_no_deleted_one() {
     let (mut cluster, _dir) = network(&[]).await;
@@ -201,131 +176,12 @@ async fn a_restored_account_has_the_rooms_that_it_made_since_the_backup() {
 }
 
 #[tokio::test]
-async fn a_send_that_is_retried_after_a_failure_and_a_crash_has_the_time_of_its_first_try_everywhere()
- {
-    let (mut cluster, _dir) = network(&[]).await;
-    let (ada, bob, room) = pair(&cluster, "public").await;
-    let send = json!({ "room": room, "text": "once", "key": "1" });
-    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
-    eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;
-    assert_eq!(code(bob.try_once("send", send.clone()).await), Some(Code::Unavailable));
-    cluster.kill(RELAYS[1]);
-    cluster.manifest().heal().unwrap();
-    let between = text(&ada.call("send", json!({ "room": room, "text": "x" })).await["sent_at"]);
-    cluster.restart(RELAYS[1]).unwrap();
-    let sent_at = text(&bob.call("send", send).await["sent_at"]);
-    assert!(sent_at < between, "it is dated by its retry");
-    let times =
-        async || each(&ada.call("messages", json!({ "room": room })).await["messages"], "sent_at");
-    eventually(true, async || times().await.contains(&sent_at)).await;
-}
-
-#[tokio::test]
-async fn a_node_that_is_cut_off_does_not_deny_a_message_that_it_has_yet_to_read() {
-    let (cluster, _dir) = network(&[]).await;
-    let (ada, bob, room) = pair(&cluster, "public").await;
-    bob.texts(&room).await;
-    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
-    eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;
-    let id = ada.say(&room, "meanwhile").await;
-    let mut calls = tokio::task::JoinSet::new();
-    for (name, mut fields) in [
-        ("edit", json!({ "message": id, "text": "x" })),
-        ("react", json!({ "message": id, "emoji": "👍" })),
-        ("send", json!({ "reply_to": id, "text": "x" })),
-        ("mark_read", json!({ "message": id })),
-        ("delete", json!({ "message": id[..8] })),
-    ] {
-        fields["room"] = json!(room);
-        let bob = bob.clone();
-        calls.spawn(async move { (name, code(bob.try_once(name, fields).await)) });
-    }
-    for (name, code) in calls.join_all().await {
-        assert_eq!(code, Some(Code::Unavailable), "{name}");
-    }
-    cluster.manifest().heal().unwrap();
-    let react = |id: &str| json!({ "room": room, "message": id, "emoji": "👍" });
-    assert_eq!(bob.refusal("react", react(&id)).await, None);
-    assert_eq!(bob.refusal("react", react(&"0".repeat(32))).await, Some(Code::NotFound));
-}
-
-#[tokio::test]
 async fn a_deletion_can_be_retried() {
     let (cluster, _dir) = network(&[]).await;
     let (ada, _, room) = pair(&cluster, "private").await;
     let delete = json!({ "room": room, "message": ada.say(&room, "gone").await });
     ada.call("delete", delete.clone()).await;
     assert_eq!(ada.refusal("delete", delete).await, None);
-}
-
-#[tokio::test]
-async fn a_node_that_is_cut_off_does_not_deny_a_person_or_an_invitation_that_it_has_yet_to_read() {
-    let (cluster, _dir) = network(&[]).await;
-    let (ada, bob, room) = pair(&cluster, "public").await;
-    let elsewhere = Person::new(&cluster.nodes()[0], "bob").await;
-    elsewhere.call("import", bob.call("export", json!({})).await).await;
-    bob.texts(&room).await;
-    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
-    eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;
-    let cy = Person::new(&ada.node, "cy").await;
-    cy.call("join", ada.call("link", json!({ "room": room })).await).await;
-    cy.call("direct", json!({ "who": bob.id().await })).await;
-    let invitations = async || each(&elsewhere.me().await["invitations"], "id");
-    eventually(1, async || invitations().await.len()).await;
-    let (who, invitation) = (cy.id().await, invitations().await.remove(0));
-    let mut calls = tokio::task::JoinSet::new();
-    for (name, fields) in [
-        ("ignore", json!({ "who": who[..8] })),
-        ("search", json!({ "from": who[..8] })),
-        ("accept", json!({ "invitation": invitation })),
-        ("decline", json!({ "invitation": invitation[..8] })),
-    ] {
-        let bob = bob.clone();
-        calls.spawn(async move { (name, code(bob.try_once(name, fields).await)) });
-    }
-    for (name, code) in calls.join_all().await {
-        assert_eq!(code, Some(Code::Unavailable), "{name}");
-    }
-    cluster.manifest().heal().unwrap();
-    assert_eq!(bob.refusal("search", json!({ "from": who[..8] })).await, None);
-    assert_eq!(bob.refusal("accept", json!({ "invitation": invitation })).await, None);
-    for (name, field) in [("ignore", "who"), ("accept", "invitation")] {
-        assert_eq!(bob.refusal(name, json!({ field: "00000000" })).await, Some(Code::NotFound));
-    }
-}
-
-#[tokio::test]
-async fn a_join_by_link_that_races_a_removal_holds_or_is_refused() {
-    let (cluster, _dir) = network(&["impairment.rtt=20ms"]).await;
-    let (ada, bob, room) = pair(&cluster, "private").await;
-    let (target, mut acknowledged) = (json!({ "room": room, "who": bob.id().await }), Vec::new());
-    for round in 0..20 {
-        let cy = Person::new(&cluster.nodes()[0], &format!("cy{round}")).await;
-        let (id, link) = (cy.id().await, ada.call("link", json!({ "room": room })).await);
-        let removal = async {
-            tokio::time::sleep(Duration::from_millis(round * round / 4)).await;
-            ada.call("remove", target.clone()).await
-        };
-        match code(tokio::join!(cy.try_once("join", link), removal).0) {
-            None => acknowledged.push(id),
-            Some(code) => assert!(matches!(code, Code::Forbidden | Code::Unavailable), "{code:?}"),
-        }
-        ada.call("invite", target.clone()).await;
-    }
-    let members = each(&ada.call("members", json!({ "room": room })).await["members"], "account");
-    let void = acknowledged.iter().filter(|it| !members.contains(it)).count();
-    assert!(void == 0 && !acknowledged.is_empty(), "{void} of {} are void", acknowledged.len());
-}
-
-#[tokio::test]
-async fn members_nodes_forget_a_message_once_stores_have() {
-    let (cluster, _dir) = network(&["store.retention=\"12s\""]).await;
-    let (ada, bob, room) = pair(&cluster, "private").await;
-    ada.say(&room, "expires").await;
-    eventually(1, async || bob.texts(&room).await.len()).await;
-    for member in [ada, bob] {
-        eventually(0, async || member.texts(&room).await.len()).await;
-    }
 }
 
 #[tokio::test]

@@ -317,7 +317,11 @@ impl<E: Clone> Driver<E> {
         let is_expelled =
             || !room.roster.person(id).expulsions().is_subset(&account.rooms[&room.id].after);
         let has_left = || room.presences(id).next().is_some_and(|(_, it, _)| !it.is_in);
+        // An old copy of the account lacks a join since its removal, which the room may know of.
+        let may_be_back =
+            || account.is_catching_up && room.member(id).is_some_and(|it| it.name.is_some());
         Some(match standing {
+            Standing::Removed if may_be_back() => Standing::Unknown,
             Standing::Removed if is_expelled() => standing,
             Standing::Removed if !log.has_been_read() => Standing::Unknown,
             Standing::Removed if has_left() => Standing::Left,

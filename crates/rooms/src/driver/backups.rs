@@ -81,7 +81,10 @@ impl<E: Clone> Driver<E> {
             has_news = true;
             match fact {
                 Fact::Name(..) => self.announce(id),
-                Fact::Room(_, Some(joined)) => self.seat_in(joined.address, id),
+                Fact::Room(_, Some(joined)) => {
+                    self.claim_mark(id, joined.address.id());
+                    self.seat_in(joined.address, id)
+                }
                 Fact::Room(room, None) => {
                     self.end_dead_invitations(id, room);
                     self.spaces
@@ -121,6 +124,9 @@ impl<E: Clone> Driver<E> {
         // What it has only read may lie on one store, so it makes a copy of its own.
         self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));
         let caught_up = self.accounts.get_mut(&id).filter(|it| !it.is_catching_up);
+        if caught_up.is_some() {
+            self.unclaimed.marks.remove(&id);
+        }
         if caught_up.is_some_and(|it| std::mem::take(&mut it.is_inherited)) {
             self.save_account(id);
         }

@@ -17,6 +17,7 @@ mod recall;
 mod refresh;
 mod space;
 mod twins;
+mod unclaimed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -60,6 +61,7 @@ pub struct Driver<E> {
     backups: BTreeMap<AccountId, Backup<E>>,
     spaces: BTreeMap<RoomId, Space<E>>,
     /// The rooms that have a damaged row. They get no space, so none of their rows is touched.
+    unclaimed: unclaimed::Unclaimed,
     damaged: BTreeSet<RoomId>,
     refreshes: Vec<Refresh>,
     unfinished: BTreeMap<AccountId, refresh::Unfinished>,
@@ -170,6 +172,7 @@ impl<E: Clone> Driver<E> {
             damaged,
             refreshes,
             unfinished: BTreeMap::new(),
+            unclaimed: Default::default(),
             blocked,
             touched,
             moved,
@@ -202,6 +205,8 @@ impl<E: Clone> Driver<E> {
             driver.spaces.retain(|_, space| !space.is_deserted());
             driver.cx.lacks_rooms = true;
         }
+        let deserted = driver.spaces.iter().filter(|(_, space)| space.is_deserted());
+        driver.unclaimed.rooms = deserted.map(|it| *it.0).collect();
         driver.spaces.values_mut().for_each(|it| it.restore(&mut driver.cx, &driver.accounts));
         late.into_iter().for_each(|(slot, value)| driver.load_or_spare(slot, value));
         if !knows_grounds || driver.cx.spared.contains(&Slot::Blocked) {
@@ -248,8 +253,13 @@ impl<E: Clone> Driver<E> {
             }
             Slot::Marks(id) => {
                 let marks: crate::account::Marks = crate::record::decode(&value)?;
-                let Some(account) = self.accounts.get_mut(&id) else { return Some(()) };
                 for (room, mark) in marks.into_iter().filter(|(_, it)| it.is_sound()) {
+                    let account =
+                        self.accounts.get_mut(&id).filter(|it| it.rooms.contains_key(&room));
+                    let Some(account) = account else {
+                        self.unclaimed.marks.entry(id).or_default().insert(room, mark);
+                        continue;
+                    };
                     // Either file may be an old copy.
                     let saved = account.marks.get(&room).map(|it| it.position);
                     if saved <= Some(mark.position) && account.set_mark(room, mark) {
@@ -602,6 +612,7 @@ impl<E: Clone> Driver<E> {
                 self.backups.entry(*id).and_modify(|it| it.drive(&mut self.cx, account));
             }
             self.settle_inherited();
+            self.end_claims();
             self.touched.extend(self.spaces.keys());
         }
         if now.instant >= self.next_save {
@@ -611,7 +622,8 @@ impl<E: Clone> Driver<E> {
         while let Some(room) = self.touched.pop_first() {
             let Some(space) = self.spaces.get_mut(&room) else { continue };
             let finished = space.drive(&mut self.cx, &self.accounts);
-            if finished.is_empty() && space.is_deserted() && now.instant >= space.kept_until {
+            let is_kept = now.instant < space.kept_until || self.unclaimed.rooms.contains(&room);
+            if finished.is_empty() && space.is_deserted() && !is_kept {
                 self.spaces.remove(&room).expect("it is there").close(&mut self.cx);
             }
             finished.into_iter().for_each(|job| self.finish(room, job));

@@ -1,0 +1,186 @@
+//! A world whose nodes have engines, and the time in which a script runs there.
+//!
+//! A script is a future. It is polled once in each step, so any futures that it joins take turns in a fixed order.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::path::Path;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use base::Instant;
+use fastrand::Rng;
+use serde_json::json;
+use sim::{Node, Settings, World};
+use tempfile::TempDir;
+
+use crate::machine::{Failure, File, Machine, Snapshot};
+use crate::person::{Person, text};
+
+const STEP: Duration = Duration::from_millis(2);
+/// Only so that a broken script ends.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Syncs take no time there.
+const MEMORY: &str = "/dev/shm";
+
+#[derive(Clone)]
+pub struct Town(Rc<RefCell<State>>);
+
+struct State {
+    world: World,
+    /// A node gets one with its first user.
+    machines: BTreeMap<Node, Machine>,
+    rng: Rng,
+    folder: TempDir,
+}
+
+impl Town {
+    /// Runs `script` on a network whose nodes are all ready. The same settings and script give the same run.
+    pub fn run<T>(settings: Settings, script: impl AsyncFnOnce(Self) -> T) -> T {
+        let folder = tempfile::tempdir_in(Path::new(MEMORY)).or_else(|_| tempfile::tempdir());
+        let (rng, folder) = (Rng::with_seed(settings.seed), folder.expect("it can make a folder"));
+        let state =
+            State { world: World::running(settings), machines: BTreeMap::new(), rng, folder };
+        let town = Self(Rc::new(state.into()));
+        let mut script = pin!(script(town.clone()));
+        loop {
+            match script.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(result) => return result,
+                Poll::Pending => town.step(),
+            }
+        }
+    }
+
+    fn step(&self) {
+        let State { world, machines, .. } = &mut *self.0.borrow_mut();
+        machines.values_mut().for_each(|machine| machine.step(world));
+        world.run_for(STEP);
+        for heard in world.replies() {
+            if let Some(machine) = machines.get_mut(&heard.node) {
+                machine.hear(heard);
+            }
+        }
+    }
+
+    /// For cuts, pauses and clocks. A node with users stops and starts by the town's own methods.
+    pub fn world(&self) -> RefMut<'_, World> {
+        RefMut::map(self.0.borrow_mut(), |it| &mut it.world)
+    }
+
+    pub(crate) fn machine(&self, node: Node) -> RefMut<'_, Machine> {
+        RefMut::map(self.0.borrow_mut(), |State { world, machines, rng, folder }| {
+            machines.entry(node).or_insert_with(|| {
+                let folder = folder.path().join(node.to_string());
+                let mut machine = Machine::new(world, node, folder, rng.fork());
+                if world.is_running(node) {
+                    machine.start(world);
+                }
+                machine
+            })
+        })
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.borrow().world.now()
+    }
+
+    /// Looks once in each step.
+    pub async fn until<T>(&self, mut look: impl FnMut() -> Option<T>) -> T {
+        std::future::poll_fn(|context| {
+            context.waker().wake_by_ref();
+            look().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        let end = self.now() + span;
+        self.until(|| (self.now() >= end).then_some(())).await
+    }
+
+    /// # Panics
+    /// Unless `look` comes to give what is `expected`.
+    pub async fn eventually<T: PartialEq<U> + Debug, U: Debug>(
+        &self,
+        expected: U,
+        look: impl AsyncFn() -> T,
+    ) {
+        let deadline = self.now() + PATIENCE;
+        while look().await != expected && self.now() < deadline {
+            self.sleep(RETRY_PAUSE).await;
+        }
+        assert_eq!(look().await, expected);
+    }
+
+    /// Ada owns a room of this `kind` and Bob is in it, each on a relay.
+    pub async fn pair(&self, kind: &str) -> (Person, Person, String) {
+        let relays = self.world().relays();
+        let (ada, bob) = (Person::new(self, relays[0], "ada"), Person::new(self, relays[1], "bob"));
+        let room =
+            text(&ada.call("create", json!({ "name": "Garden", "kind": kind })).await["room"]);
+        bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+        (ada, bob, room)
+    }
+
+    pub fn start(&self, node: Node) {
+        self.world().start(node);
+        let State { world, machines, .. } = &mut *self.0.borrow_mut();
+        machines.get_mut(&node).into_iter().for_each(|machine| machine.start(world));
+    }
+
+    pub fn stop(&self, node: Node) {
+        self.end(node, World::stop, true);
+    }
+
+    pub fn kill(&self, node: Node) {
+        self.end(node, World::kill, false);
+    }
+
+    /// Its `rooms.db` loses something only if that was [foreseen](Self::foresee).
+    pub fn power_cut(&self, node: Node) {
+        self.end(node, World::power_cut, false);
+    }
+
+    /// Kills it, unless it is down, and starts it.
+    pub fn restart(&self, node: Node) {
+        self.kill(node);
+        self.start(node);
+    }
+
+    fn end(&self, node: Node, how: fn(&mut World, Node), is_clean: bool) {
+        let State { world, machines, .. } = &mut *self.0.borrow_mut();
+        match machines.get_mut(&node) {
+            Some(machine) if machine.is_down() => return,
+            Some(machine) => machine.stop(is_clean),
+            None => {}
+        }
+        how(world, node);
+    }
+
+    pub fn foresee(&self, node: Node, failure: Failure) {
+        self.machine(node).failure = Some(failure);
+    }
+
+    pub fn is_down(&self, node: Node) -> bool {
+        self.machine(node).is_down()
+    }
+
+    pub fn snapshot(&self, node: Node, file: File) -> Snapshot {
+        self.machine(node).snapshot(file)
+    }
+
+    /// Of a node that is down.
+    pub fn restore(&self, node: Node, file: File, snapshot: &Snapshot) {
+        self.machine(node).restore(file, snapshot);
+    }
+
+    /// Kills it, and removes its `rooms.db`.
+    pub fn wipe(&self, node: Node) {
+        self.kill(node);
+        self.restore(node, File::Rooms, &Snapshot::default());
+    }
+}

@@ -1,0 +1,14 @@
+//! Rooms on simulated nodes. What needs a protocol, a process or the users' log is in `ledgerpost/tests/rooms`.
+
+mod cursors;
+mod faults;
+mod trials;
+
+use sim::{Node, Settings};
+
+/// Nodes before these are stores.
+const RELAYS: [Node; 2] = [Node(3), Node(4)];
+
+fn network() -> Settings {
+    Settings { stores: 3, relays: 2, ..Settings::default() }
+}

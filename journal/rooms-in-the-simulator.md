@@ -1,0 +1,39 @@
+# The simulator runs the chat's engine
+
+## The problem
+
+`rooms` had a model of its own, but all that the engine adds had only real processes: positions, numbers, read marks and two databases. Those cases take 4 to 30 s each, have no seed, and
+try one fault at one moment.
+
+## The choice
+
+A crate above `sim` and `chat`, so that the simulator still needs no SQLite. Each node with users gets the real `Engine`, whose files lie in memory.
+
+- **A script is a future,** polled once in each step of 2 ms. So a scenario reads as its real-process twin did, and 14 were moved by changing a few names. They took 190 s together, and now take about 3.
+- **Work takes no simulated time, so each look at the clock takes up to 20 or 400 µs.** Turns then end in the middle of a backlog, and an answer leaves only when its round is over.
+- **A power cut** puts `rooms.db` back to its last sync. **A kill between commits** keeps a round's `accounts.db` and drops its `rooms.db`, its answers and its publishes.
+- To replay, the timeline takes a seed, and searches and the copy of records run on the spot.
+
+A trial is a minute of simulated time and takes about 2 s of one core in a test build. Its profile is flat: no function has 3%.
+
+Not built: the engine as a `mesh::Machine` around the core. That would run on the simulator's threads, and the engine is not `Send`.
+
+## What 520 seeds found
+
+| seeds | fault | cause | change |
+|---|---|---|---|
+| 19 of 120 | After a lost `accounts.db`, positions changed and read marks were lost. So were the rooms' records, and then their copy. | The first poll closed every room without an account, before the users' log and the backups could bring them. | Such rooms and marks are kept until every account has read its backup. |
+| 21 of 120 | `updates` repeated messages without `rebuilt`. | The file that knew of an earlier stay was lost while the account was out of the room. | What a room held before a join says `rebuilt`, if an earlier run may have told of it. |
+| 4 of 520 | A client kept a deleted message. | An old file read it again, and a review hid it before it had a position. That gave no number. | It gets one. |
+| 6 of 520 | A sender's messages were swapped in history. | Beside a fast clock they are 1 µs apart, and one whose position was taken moved past the next. | History is placed above the post before it. |
+| 5 of 520 | A member got `403`. | An old `accounts.db` lacked her join after a removal. | `503` until her backup is read. |
+
+## Left
+
+- A slow clock's message that is dated before a join counts as read if `rooms.db` is lost before it comes. A mark at every join would mend that, at a sync and a set of digests for each. It is a known issue.
+- Streams swapped a sender's messages around faults in 3 of 520 seeds. The rule leaves out messages that met a fault.
+
+## Wrong guesses
+
+- The first swaps came from the simulator: it did not save the times of topics, as a node does. Only the rest were real.
+- The rule for positions forgot that a node reads a room again after a leave.
