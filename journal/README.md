@@ -325,6 +325,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Expired and retracted text leaves `rooms.db`](deleted-text-leaves-the-disk.md)
 - [Rooms' records have a copy beside the config](room-records-are-backed-up.md)
 - [A file must fit in its sender's quota](a-file-must-fit-its-quota.md)
+- [A move erases the key on the old node](a-move-erases-the-key.md)
 - [An undated export says what it had](what-an-undated-export-had.md)
 - [Rooms converge without an agreed order](rooms-without-an-order.md)
 - [Why rooms do not use p2panda](rooms-trying-p2panda.md)

@@ -9,7 +9,7 @@ try one fault at one moment.
 
 A crate above `sim` and `chat`, so that the simulator still needs no SQLite. Each node with users gets the real `Engine`, whose files lie in memory.
 
-- **A script is a future,** polled once in each step of 2 ms. So a scenario reads as its real-process twin did, and 14 were moved by changing a few names. They took 190 s together, and now take about 3.
+- **A script is a future,** polled once in each step of 2 ms. So a scenario reads as its real-process twin did, and 14 were moved by changing a few names. They took about 150 s together.
 - **Work takes no simulated time, so each look at the clock takes up to 20 or 400 µs.** Turns then end in the middle of a backlog, and an answer leaves only when its round is over.
 - **A power cut** puts `rooms.db` back to its last sync. **A kill between commits** keeps a round's `accounts.db` and drops its `rooms.db`, its answers and its publishes.
 - To replay, the timeline takes a seed, and searches and the copy of records run on the spot.
@@ -24,14 +24,14 @@ Not built: the engine as a `mesh::Machine` around the core. That would run on th
 |---|---|---|---|
 | 19 of 120 | After a lost `accounts.db`, positions changed and read marks were lost. So were the rooms' records, and then their copy. | The first poll closed every room without an account, before the users' log and the backups could bring them. | Such rooms and marks are kept until every account has read its backup. |
 | 21 of 120 | `updates` repeated messages without `rebuilt`. | The file that knew of an earlier stay was lost while the account was out of the room. | What a room held before a join says `rebuilt`, if an earlier run may have told of it. |
-| 4 of 520 | A client kept a deleted message. | An old file read it again, and a review hid it before it had a position. That gave no number. | It gets one. |
-| 6 of 520 | A sender's messages were swapped in history. | Beside a fast clock they are 1 µs apart, and one whose position was taken moved past the next. | History is placed above the post before it. |
+| 4 of 520, of which one was traced | A client kept a deleted message. | An old file read it again, and a review hid it before it had a position. That gave no number. | It gets one. |
+| 3 of the 6 swaps that were traced | A sender's messages were swapped in history. | Beside a fast clock they are 1 µs apart, and one whose position was taken moved past the next. | History is placed above the post before it. |
 | 5 of 520 | A member got `403`. | An old `accounts.db` lacked her join after a removal. | `503` until her backup is read. |
 
 ## Left
 
 - A slow clock's message that is dated before a join counts as read if `rooms.db` is lost before it comes. A mark at every join would mend that, at a sync and a set of digests for each. It is a known issue.
-- Streams swapped a sender's messages around faults in 3 of 520 seeds. The rule leaves out messages that met a fault.
+- Streams swapped a sender's messages around faults in the other three. The rule leaves out messages that met a fault.
 
 ## Wrong guesses
 

@@ -76,5 +76,4 @@ A backup without `users.key` is still taken for an upgrade once the network has 
 - A subscription that came from the network after its rooms had no floors, and so never notified.
 - Three topics do not help `lost_revocations_keep_users_out`. With three of five stores down, no topic can be read whole, and to refuse is right.
 - `lost_sign_up_burns_link` stays. A retry without a number has the bytes of a second person of that name, and `a_link_gives_as_many_tokens…` demands that those be told apart.
-- `renamed_admin_loses_rooms_in_upgrade` stays. In a file of 0.3.0, a renamed admin's row is that of an early user who was revoked after the file was copied.
 - A crash between a claim and its user spends that use, unless the client retries with its number.

@@ -236,7 +236,9 @@ def demand(here: Node, there: Node, afar: Node, receiver: Receiver, past: Json) 
     tokens, private, public = past["tokens"], past["rooms"]["private"], past["rooms"]["public"]
     cat, dan, eve = Person.at(here, tokens["cat"]), Person.at(there, tokens["dan"]), Person.at(there, tokens["eve"])
     moved = Person.new(afar, "dan-" + past["views"]["dan"]["account"][:8])
-    moved("import", account=past["export"])
+    # A node of 0.4.0 knows no `keep`, and takes the account from nobody.
+    knows_keep = moved.attempt("import", account=past["export"], keep=True)[0] != 400
+    moved("import", account=past["export"], **({"keep": True} if knows_keep else {}))
     then = portable(past["views"]["dan"])
     until(PATIENCE, lambda: not any(changes(portable(moved.view()), then, "")))
     yield from changes(portable(moved.view()), then, "the imported account")

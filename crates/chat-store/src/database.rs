@@ -88,7 +88,7 @@ impl Database {
         let open = || {
             plain::make_plain(path, schema, may_be_empty)?;
             let connection = Connection::open(path)?;
-            connection.execute_batch("PRAGMA synchronous = EXTRA")?;
+            connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON")?;
             let mut database = Self::prepare(path, connection, schema, plain::FORMAT)?;
             database.is_plain = true;
             anyhow::Ok(database)

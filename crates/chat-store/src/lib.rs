@@ -7,6 +7,8 @@
 //! | `database` | one file of SQLite: commits, damage, and backups |
 
 mod database;
+#[cfg(test)]
+mod failing_reads;
 pub mod record_copy;
 pub mod timeline;
 

@@ -209,8 +209,14 @@ pub enum Call {
     RevokeDevice { name: String },
     /// Shows your account's secret key and rooms. Whoever has that text is you.
     Export {},
-    /// Takes an exported account in place of yours, which must be in no room.
-    Import { account: String },
+    /// Takes an exported account in place of yours, which must be in no room. The node that exported it erases it.
+    Import {
+        account: String,
+        /// Leaves it on that node too.
+        #[arg(long)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        keep: bool,
+    },
     /// Makes a code with which people can sign up. For the admin.
     SignUpLink {
         /// How many may use it [default: 1]

@@ -40,6 +40,8 @@ pub enum Failure {
     PowerCut,
     /// It is killed between the next commit of `accounts.db` and that of `rooms.db`.
     BetweenCommits,
+    /// Its disk may fail. An engine that does is then opened again.
+    Disk,
 }
 
 /// A call whose answer has yet to leave.
@@ -149,7 +151,7 @@ impl Machine {
     /// Sends what the last round has left once that is over, and begins the next if there is work.
     ///
     /// # Panics
-    /// If the engine fails, since its disk does not.
+    /// If the engine fails, and that was not foreseen.
     pub fn step(&mut self, world: &mut World) {
         let (node, now) = (self.node, self.now(world));
         let Some(process) = &mut self.process else { return };
@@ -165,7 +167,11 @@ impl Machine {
         let before = (self.failure == Some(Failure::BetweenCommits))
             .then(|| [File::Accounts, File::Rooms].map(|it| self.snapshot(it)));
         let process = self.process.as_mut().expect("it has just been seen");
-        let has_synced = process.round(&self.folder, &self.users);
+        let has_synced = match process.round(&self.folder, &self.users) {
+            Ok(has_synced) => has_synced,
+            Err(_) if self.failure == Some(Failure::Disk) => return self.start(world),
+            Err(error) => panic!("the engine fails: {error:#}"),
+        };
         if has_synced && self.failure == Some(Failure::PowerCut) {
             self.synced = Some(self.snapshot(File::Rooms));
         }
@@ -228,19 +234,17 @@ impl Process {
     }
 
     /// Returns whether it has synced `rooms.db`.
-    fn round(&mut self, folder: &Path, users: &Users) -> bool {
+    fn round(&mut self, folder: &Path, users: &Users) -> anyhow::Result<bool> {
         if self.engine.is_none()
             && let Some((OPENING, Reply::Membership(membership))) = self.replies.pop()
         {
             let setup = Setup::new(folder, folder, users, Default::default());
-            let engine = Engine::open(self.host.clone(), *membership, &setup);
-            self.engine = Some(engine.unwrap_or_else(|it| panic!("the engine fails: {it:#}")));
+            self.engine = Some(Engine::open(self.host.clone(), *membership, &setup)?);
         }
-        let Some(engine) = &mut self.engine else { return false };
+        let Some(engine) = &mut self.engine else { return Ok(false) };
         let syncs = engine.syncs();
         self.replies.drain(..).for_each(|(number, reply)| engine.take_reply(number, reply));
         self.errands.drain(..).for_each(|errand| engine.take_errand(errand));
-        engine.round().unwrap_or_else(|it| panic!("the engine fails: {it:#}"));
-        engine.syncs() > syncs
+        engine.round().map(|()| engine.syncs() > syncs)
     }
 }

@@ -75,6 +75,12 @@ impl Person {
         text(&self.me().await["account"])
     }
 
+    /// Imports that export, and leaves the account where it came from too.
+    pub async fn import_copy(&self, mut export: Value) {
+        export["keep"] = true.into();
+        self.call("import", export).await;
+    }
+
     /// Returns the message's id.
     pub async fn say(&self, room: &str, words: &str) -> String {
         text(&self.call("send", json!({ "room": room, "text": words, "key": "1" })).await["id"])

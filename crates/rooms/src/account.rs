@@ -23,6 +23,14 @@ pub const MAX_POSITION: u64 = 1 << 53;
 pub(crate) type Marks = BTreeMap<RoomId, Mark>;
 type Levels = BTreeMap<RoomId, Level>;
 
+/// An export names so many stays, beside that in which it was made.
+const MAX_STAYS: usize = 16;
+
+/// The secret name of an account's time on one node, or on siblings. An export has it, and the node that imports
+/// that tells the account's backup that it has ended. That node's own is new, so some node always has the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stay(pub [u8; 32]);
+
 /// How far an account has read a room. Each timeline has its own order, so this also says what was read.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Mark {
@@ -80,6 +88,9 @@ pub struct Account {
     pub(crate) levels: Levels,
     #[serde(skip)]
     pub former_names: FormerNames,
+    /// Only in an export: those that its import ends.
+    #[serde(skip)]
+    pub stays: Vec<Stay>,
     /// The rooms that it had under release 0.3.0, and that this one has yet to read. There a moderator's role
     /// brought back one who had been removed, and no record says so.
     #[serde(skip)]
@@ -127,11 +138,14 @@ struct Export {
     level_versions: BTreeMap<Subject, Version>,
     #[serde(deserialize_with = "read_if_there")]
     annex: Option<Annex>,
+    #[serde(deserialize_with = "read_if_there")]
+    stays: Vec<Stay>,
 }
 
 impl Export {
     fn open(mut self) -> (NetworkId, Account) {
         self.account.versions.append(&mut self.level_versions);
+        self.account.stays = self.stays;
         (self.network, self.account.with(self.annex))
     }
 }
@@ -160,6 +174,7 @@ impl Account {
             versions,
             levels,
             former_names: FormerNames::default(),
+            stays: Vec::new(),
             inherited: BTreeSet::new(),
             is_inherited: false,
             is_catching_up: false,
@@ -228,10 +243,12 @@ impl Account {
         copy.versions.entry(Subject::Name).or_default();
         copy.forget_copies();
         copy.inbox.retain(|_, it| it.is_whole());
+        let (mut stays, ended) = (self.stays.clone(), copy.take_ended_stays());
+        stays.extend(ended.into_iter().take(MAX_STAYS));
         let is_level = |subject: &Subject, _: &mut _| matches!(subject, Subject::Level(_));
         let level_versions = copy.versions.extract_if(.., is_level).collect();
         let (network, annex) = (network.charter.network(), self.annex());
-        to_text(EXPORT, &Export { network, account: copy, level_versions, annex })
+        to_text(EXPORT, &Export { network, account: copy, level_versions, annex, stays })
     }
 
     /// Whether it is from an export of 0.3.0 or before, all of which any entry of the backup outranks.
@@ -261,6 +278,7 @@ impl Account {
             is_name(&it.name)
                 && it.has_room_for(it)
                 && it.versions.len() <= MAX_SUBJECTS + 2
+                && it.stays.len() <= MAX_STAYS + 1
                 && it.inbox.len() <= MAX_INVITATIONS
                 && it.rooms.iter().all(|(id, joined)| joined.is_sound(*id))
                 && it.marks.iter().all(|(id, mark)| it.rooms.contains_key(id) && mark.is_sound())

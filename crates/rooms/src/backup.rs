@@ -14,7 +14,7 @@ use crate::account::read_if_there;
 use crate::crypto::{self, Rng, Secret};
 use crate::record::{decode, is_name};
 use crate::{
-    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RoomId,
+    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RoomId, Stay,
 };
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
@@ -26,6 +26,7 @@ pub(crate) enum Subject {
     Room(RoomId),
     Person(AccountId),
     Level(RoomId),
+    Stay(Stay),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub(crate) enum Fact {
     Ignores(AccountId, bool),
     /// `None` for the default.
     Level(RoomId, Option<Level>),
+    /// The account has moved from the node that knows this name.
+    Ended(Stay),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,6 +72,7 @@ impl Fact {
             Self::Room(room, _) => Subject::Room(room),
             Self::Ignores(person, _) => Subject::Person(person),
             Self::Level(room, _) => Subject::Level(room),
+            Self::Ended(stay) => Subject::Stay(stay),
         }
     }
 }
@@ -77,6 +81,22 @@ impl Account {
     /// The topic of its backup.
     pub fn backup(&self, network: &Network) -> Topic {
         network.topic(&("backup", self.backup_key()))
+    }
+
+    /// The stays from which it has moved on.
+    pub fn ended_stays(&self) -> impl Iterator<Item = Stay> {
+        let stays = self.versions.range(Subject::Stay(Stay([0; 32]))..);
+        stays.filter_map(
+            |(subject, _)| if let Subject::Stay(it) = subject { Some(*it) } else { None },
+        )
+    }
+
+    /// The latest first. Earlier releases would refuse an export that had such subjects.
+    pub(crate) fn take_ended_stays(&mut self) -> Vec<Stay> {
+        let mut stays = Vec::from_iter(self.ended_stays());
+        stays.sort_by_key(|it| std::cmp::Reverse(self.version(Subject::Stay(*it)).number));
+        self.versions.retain(|subject, _| !matches!(subject, Subject::Stay(_)));
+        stays
     }
 
     /// An entry that outranks all that the account knows of.
@@ -133,12 +153,16 @@ impl Account {
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
             Fact::Level(room, Some(level)) => _ = self.levels.insert(room, level),
             Fact::Level(room, None) => _ = self.levels.remove(&room),
+            Fact::Ended(_) => {}
         }
         if self.versions.len() > MAX_SUBJECTS {
             let is_over = |it: &Subject| {
                 matches!(
                     self.fact(*it),
-                    Fact::Room(_, None) | Fact::Ignores(_, false) | Fact::Level(_, None)
+                    Fact::Room(_, None)
+                        | Fact::Ignores(_, false)
+                        | Fact::Level(_, None)
+                        | Fact::Ended(_)
                 )
             };
             let oldest = self.subjects().filter(is_over).min_by_key(|it| self.version(*it).number);
@@ -203,6 +227,7 @@ impl Account {
             Subject::Room(room) => Fact::Room(room, self.rooms.get(&room).cloned().map(Box::new)),
             Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
             Subject::Level(room) => Fact::Level(room, self.levels.get(&room).copied()),
+            Subject::Stay(stay) => Fact::Ended(stay),
         }
     }
 

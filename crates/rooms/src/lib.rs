@@ -37,7 +37,7 @@ mod room;
 mod roster;
 pub mod text;
 
-pub use account::{Account, Joined, Level, MAX_POSITION, Mark};
+pub use account::{Account, Joined, Level, MAX_POSITION, Mark, Stay};
 pub use address::{Address, Kind, Link};
 pub use driver::{
     Action, Blocked, Done, Driver, Entered, Extent, FRESH, Output, Page, Request, Saved, SendKey,

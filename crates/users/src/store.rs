@@ -1,7 +1,8 @@
 //! The log on disk: `users.db`, a plain SQLite file with a row for each record, and `users.key`.
 //!
 //! The file is open only for one transaction. Whatever else has changed it meanwhile, be that a command, a
-//! restore or a deletion, the node takes in its rows and adds those that it lacks. It never removes one.
+//! restore or a deletion, the node takes in its rows and adds those that it lacks. It removes only the key
+//! of an account that has moved.
 
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
@@ -148,6 +149,7 @@ impl Store {
         }
         let mut connection = connect(path)?;
         connection.pragma_update(None, "synchronous", "EXTRA")?;
+        connection.pragma_update(None, "secure_delete", "ON")?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if version(path)? != self.version.take() {
             let Contents { keys, records, .. } = read(&transaction)?;
@@ -178,6 +180,9 @@ impl Store {
             put.execute((checksum(bytes), bytes, is_owed))?;
         }
         drop(put);
+        for bytes in replica.log.erased() {
+            transaction.execute("DELETE FROM records WHERE hash = ?", [checksum(&bytes)])?;
+        }
         transaction.commit()?;
 
         new.iter().for_each(|bytes| _ = replica.insert(bytes, true));

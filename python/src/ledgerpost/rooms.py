@@ -92,9 +92,12 @@ class Rooms:
         """Returns a secret text, with which anybody is this account."""
         return self._calls.pick("account", str, "export", Effect.NONE)
 
-    def import_account(self, exported: str) -> None:
-        """Logs a warning with what an export of 0.3.0 or before had, since the network's backup may overrule that."""
-        answer = self._calls.ask(dict[str, object], "import", Effect.IDEMPOTENT, account=exported)
+    def import_account(self, exported: str, *, keep: bool = False) -> None:
+        """The node that exported it erases it, unless it is to `keep` it.
+
+        Logs a warning with what an export of 0.3.0 or before had, since the network's backup may overrule that.
+        """
+        answer = self._calls.ask(dict[str, object], "import", Effect.IDEMPOTENT, account=exported, keep=keep or None)
         if "warning" in answer:
             logging.getLogger("ledgerpost").warning("%s", answer["warning"])
 

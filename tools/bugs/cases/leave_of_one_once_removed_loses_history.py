@@ -32,7 +32,7 @@ with network() as net:
     ada.do("set_role", room=room, who=dan.id, role="moderator")
     need(not lacks(dan), "set-up: Dan lacks the history")
     bob.do("leave", room=room)
-    moved.do("import", account=dan.do("export")["account"])
+    moved.do("import", account=dan.do("export")["account"], keep=True)
     time.sleep(6)
     hole = lacks(moved)
     moved.do("remove", room=room, who=eve.id)

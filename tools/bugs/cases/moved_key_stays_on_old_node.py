@@ -1,4 +1,4 @@
-"""An account's key cannot be replaced. So after a move its old node can still read and write as that person, as a thief of the key could."""
+"""After a move, an account's old node must no longer write as that person. It has 5 s to hear, as of a removal."""
 
 from founded import network
 from harness import need, within
@@ -13,5 +13,6 @@ with network() as net:
         within(30, lambda: moved.ask("send", room=room, text="I have moved", key="k")[0] == 200),
         "set-up: the room did not follow",
     )
+    within(5, lambda: not left.do("me")["rooms"])
     status, _ = left.insist("send", room=room, text="not from her")
     finish(status != 200, f"after the move, a send as her through the old node gets {status}")

@@ -25,7 +25,7 @@ with cluster("--nodes 5 --stores 3") as net:
     ada.do("rename", name="Present")
     ada.do("ignore", who=bob.id)
     time.sleep(3)
-    moved.do("import", account=ada.do("export")["account"])
+    moved.do("import", account=ada.do("export")["account"], keep=True)
     need(within(20, lambda: not moved.do("me")["catching_up"]), "set-up: the account did not catch up")
     net.control("heal")
     time.sleep(40)

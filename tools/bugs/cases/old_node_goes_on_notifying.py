@@ -42,7 +42,7 @@ with network() as net:
     ada.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
     if not CONTROL:
         export, ada = ada.do("export")["account"], Person(new, "ada")
-        ada.do("import", account=export)
+        ada.do("import", account=export, keep=True)
         need(within(20, lambda: not ada.do("me")["catching_up"]), "set-up: the import did not catch up")
     ada.do("ignore", who=bob.id)
     for room in (public, private, direct):

@@ -29,7 +29,7 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false --set store.ret
     do(dee, "join", link=do(ada, "link", room=room)["link"])
     if not control:
         export, dee = do(dee, "export")["account"], add_user(net.nodes[2], "dee")
-        do(dee, "import", account=export)
+        do(dee, "import", account=export, keep=True)
         need(within(20, lambda: chat(dee, "messages", room=room)[0] == 200), "set-up: the move did not end")
     do(dee, "rename", name="Dee Renamed"), do(dee, "leave", room=room)
 

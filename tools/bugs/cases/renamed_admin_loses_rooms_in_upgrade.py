@@ -1,6 +1,7 @@
-"""An admin who was not called `admin`, and is renamed in the same start as the upgrade, gets an empty account.
+"""An admin who was not called `admin`, and is renamed in the same start as the upgrade, must not get an empty account.
 
 The admin `ops` has a room under release 3d626c98, and has once revoked a user. With --control she has revoked nobody.
+The file cannot tell her from an early user who was revoked, so she is refused, across a restart, and told how to get her rooms.
 """
 
 from pathlib import Path
@@ -21,5 +22,14 @@ with network() as net:
     home.program = None
     home.start()
     ready(home)
+    if not CONTROL:
+        for _ in range(2):
+            status, answer = admin.insist("me")
+            if status != 403 or "for ops. If so, `room recover`" not in str(answer):
+                finish(False, f"after the upgrade the admin has 0 rooms, and `me` gets {status} {answer}")
+            home.stop()
+            home.start()
+            ready(home)
+        admin.do("import", account=admin.do("recover", user="ops")["accounts"][0])
     rooms = len(admin.do("me")["rooms"])
     finish(rooms == 1, f"after the upgrade the admin has {rooms} rooms")

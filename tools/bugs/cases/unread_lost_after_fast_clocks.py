@@ -40,7 +40,7 @@ with TemporaryDirectory() as folder:
         for number in range(5):
             ada.do("send", room=room, text=f"@bob unread {number}")
         start(second)
-        moved.do("import", account=export)
+        moved.do("import", account=export, keep=True)
         need(within(30, lambda: all(len(it.texts(room)) == 46 for it in (bob, moved))), "set-up: the room was not read")
         time.sleep(3)
         counts = [it.do("me")["rooms"][0]["mentions"] for it in (bob, moved)]

@@ -2,6 +2,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use super::*;
+use crate::failing_reads::with_failing_reads;
 
 fn folder() -> (tempfile::TempDir, PathBuf) {
     let folder = tempfile::Builder::new().prefix("odd ?#% name").tempdir().unwrap();
@@ -43,8 +44,12 @@ fn open(path: &Path) -> Database {
 /// As 0.4.0 leaves a file of 400 rows, with lines of two more each, of which so many are synced. Also gives its
 /// length before each line.
 fn with_lines(synced: usize) -> (Vec<u8>, [usize; 2]) {
+    with_lines_after(400, synced)
+}
+
+fn with_lines_after(rows: u32, synced: usize) -> (Vec<u8>, [usize; 2]) {
     let (_folder, path) = folder();
-    commit(&open(&path), 0..400);
+    commit(&open(&path), 0..rows);
     let mut bytes = fs::read(&path).unwrap();
     let starts = [1, 2].map(|line| {
         let put =
@@ -191,4 +196,39 @@ fn a_log_is_not_played_onto_a_copy_from_earlier_in_its_run() {
         assert_eq!(open(&restored).saved().unwrap().len(), rows);
         assert_eq!(open(&restored).is_in_doubt().unwrap(), rows < 4002);
     }
+}
+
+/// Opens a file with these `bytes` and any `journal`, while each read fails in turn.
+fn assert_that_no_failed_read_costs_a_row(bytes: &[u8], journal: Option<&[u8]>, expected: usize) {
+    for first in 0.. {
+        for length in [1, 100_000] {
+            let (_folder, path) = folder();
+            fs::write(&path, bytes).unwrap();
+            journal.inspect(|it| fs::write(plain::beside(&path, "-journal"), it).unwrap());
+            let (seen, has_failed) = with_failing_reads(first..first + length, || rows(&path).ok());
+            if !has_failed {
+                return assert!(first > 20, "it makes only {first} reads");
+            }
+            assert!(seen.is_none_or(|it| it == expected), "{seen:?} after read {first}");
+            assert_eq!(rows(&path).unwrap(), expected, "after read {first}");
+        }
+    }
+}
+
+#[test]
+fn no_failed_read_costs_a_row_of_a_file_that_a_kill_has_left_with_a_journal() {
+    let (folder, path) = folder();
+    let (database, kept) = (open(&path), folder.path().join("kept"));
+    commit(&database, 0..12);
+    // The kill comes just before the journal is deleted.
+    put(&database, 12);
+    fs::hard_link(plain::beside(&path, "-journal"), &kept).unwrap();
+    commit(&database, 13..16);
+    let [bytes, journal] = [path, kept].map(|it| fs::read(it).unwrap());
+    assert_that_no_failed_read_costs_a_row(&bytes, Some(&journal), 12);
+}
+
+#[test]
+fn no_failed_read_costs_a_row_of_a_file_with_lines() {
+    assert_that_no_failed_read_costs_a_row(&with_lines_after(12, 2).0, None, 16);
 }

@@ -41,6 +41,7 @@ impl Accounts {
     /// Its nick stays behind, and so is a former name wherever this is imported.
     pub fn export(&self, driver: &Driver, timeline: &Timeline, account: &Account) -> String {
         let mut copy = account.clone();
+        copy.stays.extend(self.user(account.id()).and_then(|it| self.host.users().stay(&it)));
         for (mention, positions) in self.aliases.get(&account.id()).into_iter().flatten() {
             if let Mention::Name(nick) = mention
                 && *positions != ALWAYS

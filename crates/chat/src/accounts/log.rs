@@ -13,7 +13,6 @@ use rooms::{Account, AccountId};
 use users::User;
 
 use super::Accounts;
-use crate::asker::Asker;
 use crate::failure::Failure;
 use crate::host::Driver;
 
@@ -30,6 +29,7 @@ impl Accounts {
     }
 
     pub fn follow_log(&mut self, driver: &mut Driver) -> Result<()> {
+        self.erase_moved(driver)?;
         self.retire_orphans(driver)?;
         let mut accounts = self.host.users().accounts();
         accounts.retain(|(user, it)| self.by_user.get(&user.key) != Some(&it.id));
@@ -48,7 +48,8 @@ impl Accounts {
     }
 
     /// Puts in the log the keys that it lacks, as it does all after an upgrade.
-    pub fn inherit_accounts(&mut self, driver: &Driver) -> Result<(), Failure> {
+    pub fn inherit_accounts(&mut self, driver: &mut Driver) -> Result<(), Failure> {
+        self.erase_moved(driver)?;
         let (users, mut found) = (self.host.users().by_key(), Vec::new());
         for (id, owner) in self.registry.owners()? {
             let Some((id, user)) = id.zip(users.get(&owner.key)) else { continue };
@@ -87,7 +88,7 @@ impl Accounts {
         let is_added = match self.retired(driver, id, &name)? {
             _ if driver.account(id).is_some() => self.user_name(id).is_empty(),
             Some((export, account)) => {
-                self.registry.reinstate(&name, &export)?;
+                self.registry.remove_retired(&name, &export)?;
                 driver.add_account(account).is_ok()
             }
             None => driver.add_account(Account::of_key(key, user.name.clone())).is_ok(),
@@ -103,7 +104,7 @@ impl Accounts {
     }
 
     /// With its export, from among those of the user with this `name`.
-    fn retired(
+    pub(super) fn retired(
         &self,
         driver: &Driver,
         id: AccountId,
@@ -115,6 +116,20 @@ impl Accounts {
             Some((export, account.inspect_err(note).ok()?))
         };
         Ok(self.registry.retired(name)?.into_iter().filter_map(import).find(|it| it.1.id() == id))
+    }
+
+    /// Refuses an admin who has no account, if hers may be filed under a name that she had under release 0.3.0.
+    pub fn check_admin(&self, user: &User) -> Result<(), Failure> {
+        if !user.is_admin || self.by_user.contains_key(&user.key) {
+            return Ok(());
+        }
+        let names = self.registry.former_admins()?.join(" or ");
+        let problem = format!(
+            "the node cannot tell whether your account is the one that it had for {names}. If so, \
+            `room recover` with that name gives it, and `room import` takes it. \
+            If not, begin a new one with `room rename`"
+        );
+        names.is_empty().then_some(()).ok_or_else(|| Refusal::new(Code::Forbidden, problem).into())
     }
 
     /// The one that `user` has, or else a new one.
@@ -146,23 +161,6 @@ impl Accounts {
         Ok(self.adopt(account, user).map(|()| account)?)
     }
 
-    /// Gives the asker this account in place of the one that they have.
-    pub fn replace(
-        &mut self,
-        driver: &mut Driver,
-        asker: &Asker,
-        account: Account,
-    ) -> Result<(), Failure> {
-        let (id, key) = (account.id(), account.key.clone());
-        driver.add_account(account)?;
-        let noted = self.host.users().import_account(&asker.user, &key);
-        noted.inspect_err(|_| driver.drop_account(id))?;
-        self.newcomers.insert(id);
-        self.retire(driver, asker.account)?;
-        self.registry.remove_owner(asker.account)?;
-        Ok(self.adopt(id, &asker.user)?)
-    }
-
     /// The exports of the accounts that users of this `name` have had, the latest first.
     pub fn recover(&mut self, driver: &mut Driver, name: &str) -> Result<Vec<String>> {
         self.retire_orphans(driver)?;
@@ -181,25 +179,28 @@ impl Accounts {
 
     /// Moves the admin's account to their present name.
     pub(super) fn follow_admin(&self, driver: &Driver) -> Result<()> {
-        if !self.registry.knows_admin()?
-            && let Some(former) = self.former_admin(driver)?
-        {
-            self.registry.follow_admin(&former)?;
+        let users = self.host.users();
+        if !self.registry.knows_admin()? {
+            // Users of early releases are filed under their names too. So it is hers only if it has the admin's
+            // usual name, or no user can have gone.
+            let has_all_users = users.progress().suspension().is_none() && !users.has_revoked();
+            match &self.filed_for_nobody(driver)?[..] {
+                [only] if has_all_users || *only == users::Config::default().admin_name => {
+                    self.registry.follow_admin(only)?
+                }
+                names => names.iter().try_for_each(|it| self.registry.add_former_admin(it))?,
+            }
         }
-        self.registry.follow_admin(&self.host.users().admin_name())
+        self.registry.follow_admin(&users.admin_name())
     }
 
-    /// The name of the one account that was served until now, is filed under a name, and has no user. Users of
-    /// early releases are filed so too. So it has the admin's usual name, or no user can have gone.
-    fn former_admin(&self, driver: &Driver) -> Result<Option<String>> {
-        let (users, present) = (self.host.users(), self.host.users().by_key());
-        let mut owners = self.registry.owners()?;
+    /// The names of the accounts that were served until now, are filed under a name, and have no user.
+    fn filed_for_nobody(&self, driver: &Driver) -> Result<Vec<String>> {
+        let (present, mut owners) = (self.host.users().by_key(), self.registry.owners()?);
         owners.retain(|(id, it)| {
             let is_served = id.is_some_and(|id| driver.account(id).is_some());
             is_served && it.key == it.name && !present.contains_key(&it.key)
         });
-        let has_all_users = users.progress().suspension().is_none() && !users.has_revoked();
-        let only = owners.pop().filter(|_| owners.is_empty()).map(|(_, it)| it.key);
-        Ok(only.filter(|name| has_all_users || *name == users::Config::default().admin_name))
+        Ok(owners.into_iter().map(|(_, it)| it.key).collect())
     }
 }

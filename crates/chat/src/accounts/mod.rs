@@ -3,6 +3,7 @@
 //! | module | job |
 //! |---|---|
 //! | `log` | follows the users' log, which says whose each account is |
+//! | `moves` | accounts that come from other nodes, and that leave for them |
 //! | `aliases` | the names by which an account has been mentioned |
 //! | `registry` | the accounts on disk |
 //! | `locals` | what callers see of them |
@@ -10,6 +11,7 @@
 mod aliases;
 mod locals;
 mod log;
+mod moves;
 pub mod registry;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -115,6 +117,9 @@ impl Accounts {
     fn adopt(&mut self, account: AccountId, user: &Arc<User>) -> Result<()> {
         let owner = Owner { key: user.key.clone(), name: user.name.clone() };
         self.registry.add_owner(account, &owner)?;
+        if user.is_admin {
+            self.registry.forget_former_admins()?;
+        }
         self.seat(account, owner, Some(user.clone()));
         Ok(())
     }
@@ -128,13 +133,17 @@ impl Accounts {
 
     /// Stops serving an account, and keeps its key for the operator to hand back.
     fn retire(&mut self, driver: &mut Driver, id: AccountId) -> Result<()> {
-        let Some((owner, _)) = self.owners.remove(&id) else { return Ok(()) };
+        let Some((owner, _)) = self.owners.get(&id) else { return Ok(()) };
         let export = driver.account(id).map(|account| account.export(driver.network()));
         self.registry.retire(&owner.name, &export.unwrap_or_default())?;
-        self.by_user.remove(&owner.key);
+        self.unseat(driver, id);
+        Ok(())
+    }
+
+    fn unseat(&mut self, driver: &mut Driver, id: AccountId) {
+        self.owners.remove(&id).map(|(owner, _)| self.by_user.remove(&owner.key));
         self.locals.users.lock().remove(&id);
         driver.drop_account(id);
-        Ok(())
     }
 
     pub fn retire_orphans(&mut self, driver: &mut Driver) -> Result<()> {

@@ -93,6 +93,24 @@ impl Registry {
         Ok(!self.0.all("SELECT 1 FROM admin", [], |_| Ok(()))?.is_empty())
     }
 
+    /// One of that release's accounts is filed under this name, and may be the admin's.
+    pub fn add_former_admin(&self, name: &str) -> Result<()> {
+        self.0.write("CREATE TABLE IF NOT EXISTS former_admins (name TEXT PRIMARY KEY)", [])?;
+        self.0.write("INSERT OR IGNORE INTO former_admins VALUES (?)", [name]).map(drop)
+    }
+
+    pub fn former_admins(&self) -> Result<Vec<String>> {
+        let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'former_admins'";
+        if self.0.one(sql, [], |_| Ok(()))?.is_none() {
+            return Ok(Vec::new());
+        }
+        self.0.sound("former_admins", "SELECT name FROM former_admins", [], |row| Ok(row.get(0)?))
+    }
+
+    pub fn forget_former_admins(&self) -> Result<()> {
+        self.0.write_if_possible("DROP TABLE IF EXISTS former_admins", [])
+    }
+
     /// A damaged row stays as it is.
     pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {
         let sql = "INSERT INTO owners VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET user_key = ?2, user = ?3
@@ -112,8 +130,8 @@ impl Registry {
         self.0.write_if_possible(oldest, (user, MAX_RETIRED))
     }
 
-    /// The account is served again.
-    pub fn reinstate(&self, user: &str, export: &str) -> Result<()> {
+    /// The account is served again, or has moved.
+    pub fn remove_retired(&self, user: &str, export: &str) -> Result<()> {
         self.0.write("DELETE FROM retired WHERE user = ? AND export = ?", (user, export)).map(drop)
     }
 

@@ -186,7 +186,7 @@ impl Engine {
             .is_ok_and(|it| is_read || awaits.is_some() || matches!(it, Done::Sent(_)));
         let is_subscription = matches!(call, Call::Subscribe(_));
         let mut rooms = BTreeSet::from_iter(room.filter(|_| shows_room));
-        if is_subscription && shows_room {
+        if is_subscription && shows_room && self.model.driver.account(asker.account).is_some() {
             rooms.extend(self.view(asker).rooms());
         }
         let may_be_early = is_subscription || matches!(done, Ok(Done::Sent(_)));

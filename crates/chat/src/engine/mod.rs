@@ -196,11 +196,13 @@ impl Engine {
             return Ok(());
         }
         if is_first {
-            do_without(model.accounts.inherit_accounts(&model.driver))?;
+            do_without(model.accounts.inherit_accounts(&mut model.driver))?;
             do_without(model.accounts.inherit_links())?;
             do_without(Notifier::inherit_subscriptions(model))?;
         }
         model.accounts.follow_log(&mut model.driver)?;
+        let all = Vec::from_iter(model.accounts.ids());
+        model.accounts.give_up_moved(&mut model.driver, all.into_iter())?;
         notifier.follow_subscriptions(model)
     }
 

@@ -20,7 +20,11 @@ impl Engine {
             if outputs.is_empty() {
                 break;
             }
+            let changed =
+                |it: &_| if let Output::AccountChanged(id) = it { Some(*id) } else { None };
+            let changed = Vec::from_iter(outputs.iter().filter_map(changed));
             outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+            self.model.accounts.give_up_moved(&mut self.model.driver, changed.into_iter())?;
         }
         let ready = self.model.messages.placeable(&self.model.driver);
         ready.into_iter().try_for_each(|room| self.place(room))?;

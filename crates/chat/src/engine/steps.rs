@@ -61,6 +61,9 @@ impl Engine {
             let overtaken = || invalid("a later try of that call has overtaken this one").into();
             return is_latest.then(|| Break(json!({}))).ok_or_else(overtaken);
         }
+        if !matches!(call, Call::Import { .. } | Call::Rename { .. }) {
+            self.model.accounts.check_admin(&user)?;
+        }
         let account = self.model.accounts.account_of(&mut self.model.driver, &user)?;
         if self.model.host.blocked().accounts.contains(&account) && !matches!(call, Call::Export {})
         {
@@ -272,7 +275,7 @@ impl Engine {
                 let whom = view.find_account(&who)?;
                 self.model.driver.ignore(me, whom, false)?
             }
-            Call::Import { account } => return answer(self.import(asker, &account)?),
+            Call::Import { account, keep } => return answer(self.import(asker, &account, keep)?),
             Call::Notify { room, level } => {
                 let room = view.find_room(&room)?;
                 self.notifier.set_level(&mut self.model, asker, room, level)?
@@ -293,23 +296,25 @@ impl Engine {
         answer(json!({}))
     }
 
-    fn import(&mut self, asker: &Asker, text: &str) -> Result<Value, Failure> {
+    fn import(&mut self, asker: &Asker, text: &str, keep: bool) -> Result<Value, Failure> {
         let Self { model, unread, .. } = self;
-        let account = Account::import(text, model.driver.network()).map_err(invalid)?;
+        let mut account = Account::import(text, model.driver.network()).map_err(invalid)?;
+        account.stays.retain(|_| !keep);
         let (id, marked) = (account.id(), Vec::from_iter(account.marks.keys().copied()));
         let answer = account.is_undated().then(|| undated(&account));
         let answer = answer.map_or(json!({}), |warning| json!({ "warning": warning }));
-        let view = View::new(model, asker);
-        if id == asker.account {
-            model.driver.merge_account(account)?;
-        } else if view.account().rooms.is_empty() {
-            view.check_caught_up()?;
-            model.accounts.replace(&mut model.driver, asker, account)?;
-            model.messages.timeline.note_import(id, model.host.clock().wall())?;
-            model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;
-        } else {
+        let (view, is_new) = (View::new(model, asker), id != asker.account);
+        if is_new && !view.account().rooms.is_empty() {
             let problem = "you have another account, which is in rooms; import as a new user";
             return Err(invalid(problem).into());
+        }
+        if is_new {
+            view.check_caught_up()?;
+        }
+        model.accounts.import(&mut model.driver, asker, account)?;
+        if is_new {
+            model.messages.timeline.note_import(id, model.host.clock().wall())?;
+            model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;
         }
         marked.into_iter().try_for_each(|room| unread.adopt_mark(model, id, room))?;
         Ok(answer)

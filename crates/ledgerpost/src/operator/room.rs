@@ -52,7 +52,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         }
     };
     // An export in the arguments would be in the shell's history, and in the list of processes.
-    if let Call::Import { account } = &mut call
+    if let Call::Import { account, .. } = &mut call
         && account == "-"
     {
         let mut bytes = Vec::new();

@@ -1,7 +1,9 @@
 //! Copies of the files beside the config, and their restores.
 
 use std::fs;
+use std::path::PathBuf;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use client::Code;
 use serde_json::json;
 
@@ -125,4 +127,35 @@ async fn no_restore_revives_a_removed_webhook_and_the_key_alone_brings_back_all_
         ada.say(&room, texts.last().unwrap()).await;
         kept.gets(&texts[texts.len() - 1..]).await;
     }
+}
+
+#[tokio::test]
+async fn no_file_keeps_the_key_of_an_account_that_has_moved_and_no_restore_brings_it_back() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let (id, export) = (bob.id().await, bob.call("export", json!({})).await);
+    let bytes = BASE64.decode(text(&export["account"]).strip_prefix("account1.").unwrap()).unwrap();
+    let (_, account): (base::NetworkId, rooms::Account) =
+        base::codec::decode_prefix(&bytes).unwrap().0;
+    let has_key = |file: &PathBuf| {
+        fs::read(file).is_ok_and(|it| it.windows(32).any(|it| it == &account.key.seed()[..]))
+    };
+    let folders = [bob.node.config.parent().unwrap(), &bob.node.data];
+    let files =
+        || folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path());
+    let old = Vec::from_iter(files().filter(has_key).map(|it| (fs::read(&it).unwrap(), it)));
+    assert_eq!(old.len(), 2);
+
+    let moved = Person::new(&cluster.nodes()[0], "bob").await;
+    moved.call("import", export).await;
+    let is_erased = async || bob.id().await != id && !files().any(|it| has_key(&it));
+    eventually(true, is_erased).await;
+    cluster.kill(RELAYS[1]);
+    old.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    cluster.restart(RELAYS[1]).unwrap();
+    eventually(true, is_erased).await;
+    let recovered = Person::admin(&bob.node).call("recover", json!({ "user": "bob" })).await;
+    assert_eq!(recovered["accounts"], json!([]));
+    moved.say(&room, "moved").await;
+    ada.sees(&room, &["moved"]).await;
 }

@@ -108,7 +108,7 @@ async fn a_code_and_an_export_work_as_people_copy_and_save_them() {
     let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
     let code = run(&admin, &["sign-up-link"]).await + " ";
     let ada = Person { token: run(&admin, &["sign-up", &code, "Ada"]).await, ..admin };
-    let export = run(&ada, &["export"]).await;
+    let (id, export) = (ada.id().await, run(&ada, &["export"]).await);
     let saved = format!("\u{feff}{}\r\n{}\r\n", &export[..40], &export[40..]);
     let wide: Vec<_> = saved.encode_utf16().flat_map(u16::to_le_bytes).collect();
     for (node, bytes) in [saved.as_bytes(), &wide].into_iter().enumerate() {
@@ -116,7 +116,7 @@ async fn a_code_and_an_export_work_as_people_copy_and_save_them() {
         let mut import = command(&moved, &["import", "-"]).spawn().unwrap();
         import.stdin.take().unwrap().write_all(bytes).await.unwrap();
         assert!(import.wait().await.unwrap().success());
-        assert_eq!(moved.id().await, ada.id().await);
+        assert_eq!(moved.id().await, id);
     }
 }
 

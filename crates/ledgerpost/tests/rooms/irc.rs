@@ -417,7 +417,7 @@ async fn one_who_logs_in_while_a_room_is_first_read_is_told_of_its_history_and_n
     let client = client::Client::connect(moved.endpoint()).await.unwrap();
     let probe = async || timeout(Duration::from_secs(2), client.publish("probe", "x")).await;
     while matches!(probe().await, Ok(Ok(_))) {}
-    moved.call("import", ada.call("export", json!({})).await).await;
+    moved.import_copy(ada.call("export", json!({})).await).await;
     let mut irc = Irc::log_in(&moved, "sasl").await;
     let channel = irc.after(" JOIN ").await;
     ada.say(&room, "new").await;

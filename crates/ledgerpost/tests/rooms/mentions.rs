@@ -40,14 +40,14 @@ async fn former_names_and_a_nick_keep_their_mentions_at_a_move_by_an_old_export_
     bob.sees(&room, &texts[..2]).await;
     ada.say(&room, texts[2]).await;
     let cy = Person::new(&ada.node, "cy").await;
-    cy.call("import", old).await;
+    cy.import_copy(old).await;
     let mentions = async |it: &Person| {
         let found = it.call("search", json!({ "mentions": true })).await;
         each(&found["messages"], "text")
     };
     cy.sees(&room, &texts).await;
     eventually([texts[0]], async || mentions(&cy).await).await;
-    cy.call("import", bob.call("export", json!({})).await).await;
+    cy.import_copy(bob.call("export", json!({})).await).await;
     bob.sees(&room, &texts).await;
     for it in [&bob, &cy] {
         assert_eq!(mentions(it).await, [texts[1], texts[0]]);

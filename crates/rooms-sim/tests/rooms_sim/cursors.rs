@@ -166,7 +166,7 @@ fn keep_a_late_message_unread(read_before_export: usize) {
         town.eventually([1, 0], async || counts(&bob).await).await;
 
         let moved = Person::new(&town, Node(0), "bob");
-        moved.call("import", before_it_came).await;
+        moved.import_copy(before_it_came).await;
         // This saves the mark with the account, which would otherwise take a minute.
         bob.call("rename", json!({ "name": "Bob" })).await;
         town.wipe(RELAYS[1]);

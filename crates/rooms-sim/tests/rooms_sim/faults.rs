@@ -69,7 +69,7 @@ fn a_node_that_is_cut_off_does_not_deny_a_person_or_an_invitation_that_it_has_ye
     Town::run(network(), async |town| {
         let (ada, bob, room) = town.pair("public").await;
         let elsewhere = Person::new(&town, Node(0), "bob");
-        elsewhere.call("import", bob.call("export", json!({})).await).await;
+        elsewhere.import_copy(bob.call("export", json!({})).await).await;
         bob.texts(&room).await;
         let cut = town.world().partition(&[RELAYS[1]], Blocks::Both);
         town.eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;

@@ -1,7 +1,9 @@
 //! Rooms on simulated nodes. What needs a protocol, a process or the users' log is in `ledgerpost/tests/rooms`.
 
 mod cursors;
+mod failing_reads;
 mod faults;
+mod moves;
 mod trials;
 
 use sim::{Node, Settings};

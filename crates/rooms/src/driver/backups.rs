@@ -11,7 +11,7 @@ use super::feed::Feed;
 use super::space::upkeep_interval;
 use super::{Cx, Driver};
 use crate::backup::{Entry, Fact};
-use crate::{Account, AccountId};
+use crate::{Account, AccountId, Stay};
 
 pub(super) struct Backup<E> {
     pub feed: Feed<E>,
@@ -58,6 +58,11 @@ impl<E: Clone> Backup<E> {
 }
 
 impl<E: Clone> Driver<E> {
+    /// Tells the nodes from which the account has come to give it up.
+    pub fn end_stays(&mut self, id: AccountId, stays: Vec<Stay>) {
+        stays.into_iter().for_each(|stay| self.change(id, Fact::Ended(stay)));
+    }
+
     /// Changes an account at once, and its backup soon.
     pub(super) fn change(&mut self, id: AccountId, fact: Fact) {
         let entry = self.accounts[&id].entry(fact, self.cx.now.wall);
@@ -92,7 +97,7 @@ impl<E: Clone> Driver<E> {
                         .into_iter()
                         .for_each(|it| _ = it.accounts.remove(&id));
                 }
-                Fact::Ignores(..) | Fact::Level(..) => {}
+                Fact::Ignores(..) | Fact::Level(..) | Fact::Ended(_) => {}
             }
         }
         if has_copies || has_news {

@@ -19,6 +19,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{NodeId, Set, Stamp};
+use rooms::{AccountId, Stay};
 
 pub use record::{
     ADMIN, Account, AdminToken, Device, Id, Link, Person, Record, Sibling, Subject, hash,
@@ -59,6 +60,10 @@ struct View {
     /// The claims that stand, by code and token.
     uses: BTreeMap<Id, BTreeMap<Id, BTreeSet<Id>>>,
     accounts: BTreeMap<Id, BTreeSet<Account>>,
+    /// By user, the stays that have ended.
+    moves: BTreeMap<Id, BTreeMap<Stay, AccountId>>,
+    /// The records of those, which are not among `accounts`.
+    erased: BTreeSet<(Id, Account)>,
     settings: BTreeMap<Subject, BTreeMap<Id, (Stamp, Vec<u8>)>>,
 }
 
@@ -88,6 +93,7 @@ impl Log {
     fn matters(&self, place: usize) -> bool {
         match self.record(place) {
             Some(Record::Device { token: id, .. } | Record::Claim { id, .. }) => !self.is_ended(id),
+            Some(Record::Account { user, account }) => !self.view.erased.contains(&(user, account)),
             Some(Record::Admin { token, .. }) => token.since != Stamp(0),
             Some(Record::Setting { subject, id, version, .. }) => {
                 self.setting(subject, id).is_some_and(|(latest, _)| latest == version)
@@ -216,6 +222,29 @@ impl Log {
         self.accounts(user).min_by_key(|it| (Reverse(it.rank), it.since))
     }
 
+    /// The records that end every user's stay of this account.
+    pub fn move_away(&self, id: AccountId) -> Vec<Record> {
+        let all =
+            self.view.accounts.iter().flat_map(|(user, all)| all.iter().map(|it| (*user, it)));
+        let moved =
+            |(user, it): (Id, &Account)| Record::Moved { user, account: id, stay: it.stay(user) };
+        all.filter(|(_, it)| it.id == id).map(moved).collect()
+    }
+
+    /// Each account that has left a user, with that user. It may be back.
+    pub fn moves(&self) -> impl Iterator<Item = (Id, AccountId)> {
+        self.view.moves.iter().flat_map(|(user, all)| all.values().map(|it| (*user, *it)))
+    }
+
+    pub fn count_moves(&self, user: Id) -> usize {
+        self.view.moves.get(&user).map_or(0, BTreeMap::len)
+    }
+
+    /// The records that no file is to keep.
+    pub fn erased(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.view.erased.iter().map(|&(user, account)| Record::Account { user, account }.encode())
+    }
+
     pub fn has_accounts(&self) -> bool {
         !self.view.accounts.is_empty()
     }
@@ -278,6 +307,12 @@ impl View {
             }
             Record::Account { user, account } => {
                 self.accounts.entry(user).or_default().insert(account);
+                self.erase_moved(user);
+            }
+            Record::Moved { user, account, stay } => {
+                let known = self.moves.entry(user).or_default().entry(stay).or_insert(account);
+                *known = account.min(*known);
+                self.erase_moved(user);
             }
             Record::Setting { subject, id, version, value } => {
                 let kept = self.settings.entry(subject).or_default().entry(id).or_default();
@@ -296,6 +331,15 @@ impl View {
         if series.map_or(self.resets.contains_key(user), |it| self.ended.contains(&it)) {
             self.end(token, ends);
         }
+    }
+
+    fn erase_moved(&mut self, user: Id) {
+        let Some((accounts, moves)) = self.accounts.get_mut(&user).zip(self.moves.get(&user))
+        else {
+            return;
+        };
+        let moved = accounts.extract_if(.., |it| moves.contains_key(&it.stay(user)));
+        self.erased.extend(moved.map(|it| (user, it)));
     }
 
     /// Devices and claims come and go in numbers, and are counted.

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use base::{NodeId, Stamp, codec};
-use rooms::{AccountId, RoomId};
+use rooms::{AccountId, RoomId, Stay};
 use serde::{Deserialize, Serialize};
 
 /// The hash of a token, or something as unique.
@@ -66,6 +66,13 @@ pub enum Record {
     Sibling {
         id: Id,
         sibling: Sibling,
+    },
+    /// That account has moved to another node. It ends the record with this [stay](Account::stay), whose key is
+    /// then neither saved nor renewed.
+    Moved {
+        user: Id,
+        account: AccountId,
+        stay: Stay,
     },
 }
 
@@ -143,6 +150,11 @@ impl Account {
     pub const NEW: u32 = 0;
     /// `accounts.db` had it, and the log did not.
     pub const FOUND: u32 = 1;
+
+    /// Names this record. Only those who have it, or an export that was made under it, know the name.
+    pub fn stay(&self, user: Id) -> Stay {
+        Stay(hash(codec::encode(&("stay", user, self.rank, self.since, self.id))).0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -81,10 +81,11 @@ impl Key {
         self
     }
 
-    /// The key of a user's first account, so that two siblings which make it at once make the same.
-    pub fn first_account(&self, user: Id) -> Identity {
+    /// The key of a user's first account, so that two siblings which make it at once make the same. After so
+    /// many `moves` of theirs to other nodes, it is another.
+    pub fn first_account(&self, user: Id, moves: usize) -> Identity {
         let key = self.secret.derive("ledgerpost users' first account");
-        Identity::from_seed(blake3::keyed_hash(&key, &user.0).into())
+        Identity::from_seed(blake3::keyed_hash(&key, &codec::encode(&(user, moves))).into())
     }
 
     pub fn seal(&self, content: &Content) -> Vec<u8> {

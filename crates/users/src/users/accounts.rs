@@ -1,10 +1,11 @@
 //! What the chat keeps in the log: its accounts' keys, and settings. Each of these may wait for the disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::{Identity, Stamp};
 use client::{Code, Refusal};
-use rooms::AccountId;
+use rooms::{AccountId, Stay};
 
 use super::{Users, charge};
 use crate::User;
@@ -34,7 +35,8 @@ impl Users {
     /// Among siblings, the key for a user's first account. Those that make one at once get the same.
     pub fn shared_key(&self, user: &User) -> Option<Identity> {
         let replica = &self.state.lock().replica;
-        replica.log.is_shared().then(|| replica.keys[0].first_account(user.id))
+        let moves = replica.log.count_moves(user.id);
+        replica.log.is_shared().then(|| replica.keys[0].first_account(user.id, moves))
     }
 
     /// Gives a user their first account.
@@ -55,6 +57,28 @@ impl Users {
         let state = &mut *self.state.lock();
         let rank = state.replica.log.account(user.id).map_or(0, |it| it.rank).max(Account::FOUND);
         charge(user, 0, || self.add(state, &[record(user, key, rank.saturating_add(1))]))
+    }
+
+    /// That of the account which the user is served.
+    pub fn stay(&self, user: &User) -> Option<Stay> {
+        self.state.lock().replica.log.account(user.id).map(|it| it.stay(user.id))
+    }
+
+    /// Erases the key of an account that has moved to another node. That holds at once, even if the disk fails.
+    pub fn give_up_account(&self, id: AccountId) {
+        let state = &mut *self.state.lock();
+        state.replica.log.move_away(id).iter().for_each(|record| state.replica.add(record));
+        self.keep(state, Duration::MAX);
+    }
+
+    /// The accounts that have moved away from their users and are not back, with those users' names and keys.
+    pub fn moved_accounts(&self) -> Vec<(AccountId, String, String)> {
+        let state = self.state.lock();
+        let (log, admin) = (&state.replica.log, super::admin(&state.config.admin_name));
+        let gone = log.moves().filter(|(user, id)| log.accounts(*user).all(|it| it.id != *id));
+        let person = |user| if user == ADMIN { Some(&admin) } else { log.person(user) };
+        gone.filter_map(|(user, id)| person(user).map(|it| (id, it.name.clone(), it.key())))
+            .collect()
     }
 
     /// Whether the log has that user's key of this account.
