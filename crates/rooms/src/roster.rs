@@ -149,8 +149,13 @@ impl Person {
 
     /// Whether they have made `change` as a moderator or above, and no removal has voided it.
     pub fn moderates_by(&self, change: &Record) -> bool {
-        let grant = self.grants.iter().find(|it| it.id == change.body.under);
-        grant.is_some_and(|it| it.rank.role >= Role::Moderator && self.spares(&it.ends, change.id))
+        self.right_to(change).is_some_and(|it| it.role >= Role::Moderator)
+    }
+
+    /// The rank with which they have made `change`, unless a removal has voided it.
+    fn right_to(&self, change: &Record) -> Option<Rank> {
+        let grant = self.grants.iter().find(|it| it.id == change.body.under)?;
+        self.spares(&grant.ends, change.id).then_some(grant.rank)
     }
 
     /// Whether each of these removals lets the change stand.
@@ -240,6 +245,8 @@ pub(crate) struct Roster {
     sparing: Ids,
     /// Those whom anybody else has tried to remove, whether or not that counts.
     pub accused: BTreeSet<AccountId>,
+    /// Those who have signed anything that a verdict could rest on, whether or not that counts.
+    pub actors: BTreeSet<AccountId>,
     /// The grants that each person has [waived](Act::Waiver).
     pub waived: BTreeMap<AccountId, Ids>,
     /// The hash of the removals that count. While it stays the same, nobody ceases to be a member.
@@ -250,6 +257,7 @@ impl Roster {
     pub fn of<'a>(address: &Address, records: impl Iterator<Item = &'a Record>) -> Self {
         let mut judge = Judge::default();
         for record in records {
+            judge.actors.extend(is_heeded(&record.body.act).then_some(record.author));
             match &record.body.act {
                 Act::List(ids) => _ = judge.lists.insert(record.id, ids),
                 Act::Remove(removal) if removal.who == record.author => {
@@ -276,6 +284,27 @@ impl Roster {
         let first = address.other(address.founder).into_iter().chain([address.founder]);
         judge.grants.extend(first.map(|holder| (Rank::of(role), None, holder, &NONE)));
         judge.run()
+    }
+
+    /// Judges one more grant by itself, and returns whether it counts. Other verdicts may rest on one to somebody
+    /// who has acted or been accused, so that gives `None` and changes nothing.
+    pub fn add_grant(&mut self, record: &Record) -> Option<bool> {
+        let Act::Grant { to, role, after } = &record.body.act else { return None };
+        if *to == record.author || self.actors.contains(to) || self.accused.contains(to) {
+            return None;
+        }
+        self.actors.insert(record.author);
+        let Some(rank) =
+            self.person(record.author).right_to(record).and_then(|it| it.grants(*role))
+        else {
+            return Some(false);
+        };
+        let (id, grants) = (Some(record.id), &mut self.people.entry(*to).or_default().grants);
+        let place = grants.partition_point(|it| (it.rank, it.id) > (rank, id));
+        grants.insert(place, Grant { id, rank, after: after.clone(), ends: Vec::new() });
+        self.valid.insert(record.id);
+        self.lasting.insert(record.id);
+        Some(true)
     }
 
     pub fn person(&self, id: AccountId) -> &Person {
@@ -305,6 +334,11 @@ impl Roster {
     }
 }
 
+/// Whether the roster depends on such a record.
+fn is_heeded(act: &Act) -> bool {
+    !matches!(act, Act::Presence(_) | Act::Key(_) | Act::OldKeys { .. })
+}
+
 #[derive(Default)]
 struct Judge<'a> {
     lists: BTreeMap<RecordId, &'a Ids>,
@@ -324,6 +358,7 @@ struct Judge<'a> {
     lasting: Ids,
     sparing: Ids,
     accused: BTreeSet<AccountId>,
+    actors: BTreeSet<AccountId>,
     departures: Ids,
 }
 
@@ -354,8 +389,8 @@ impl<'a> Judge<'a> {
         let about =
             self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
         let epoch = crypto::hash("ledgerpost 3 room epoch", &self.departures);
-        let Self { people, deleted, valid, lasting, sparing, accused, .. } = self;
-        Roster { people, about, deleted, valid, lasting, sparing, accused, waived, epoch }
+        let Self { people, deleted, valid, lasting, sparing, accused, actors, .. } = self;
+        Roster { people, about, deleted, valid, lasting, sparing, accused, actors, waived, epoch }
     }
 
     /// The removals that end a grant: those from above, and its holder's own that all of those name.

@@ -1,4 +1,4 @@
-//! Drops posts that have expired, and rooms that the node has left.
+//! Drops rooms that the node has left.
 //!
 //! A room can have millions of rows. So it gets a new key at once, and those of the old one go bit by bit.
 
@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use base::Stamp;
-use rooms::record::Ids;
 use rooms::{Position, RoomId};
 
 use super::{Database, Timeline, integer};
@@ -19,31 +18,6 @@ pub(super) fn load_forgotten(database: &Database) -> Result<BTreeSet<i64>> {
 }
 
 impl Timeline {
-    /// Drops what was last published `before` that time, but for the edits and reactions of what stays.
-    pub fn expire(&mut self, id: RoomId, before: Stamp, except: &Ids) -> Result<()> {
-        self.forget_digests(id, Stamp(0)..=before);
-        let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
-        let range = (room.key, before.0.checked_sub(1).map_or(-1, integer));
-        let values = (range.0, range.1, &serde_json::to_string(except)?);
-        // Nothing is published before it is sent, and that time has the index.
-        let posts =
-            "FROM posts INDEXED BY by_time WHERE room = ?1 AND sent_at <= ?2 AND published <= ?2
-            AND id NOT IN (SELECT id FROM copies WHERE room = ?1 AND published > ?2)
-            AND id NOT IN (SELECT unhex(value) FROM json_each(?3))
-            AND NOT EXISTS (SELECT 1 FROM posts it INDEXED BY by_id LEFT JOIN copies USING (room, id)
-                WHERE it.room = ?1 AND it.id = posts.target AND it.target IS NULL
-                    AND max(it.published, ifnull(copies.published, 0)) > ?2)";
-        let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
-        room.revision += self.database.write(&words, values)? as u64;
-        self.erasing.is_logged |= self.database.write(&format!("DELETE {posts}"), values)? > 0;
-        self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
-        self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
-        self.database.write("DELETE FROM retractions WHERE room = ? AND until <= ?", range)?;
-        let owed = "DELETE FROM owed WHERE room = ?1
-            AND NOT EXISTS (SELECT 1 FROM posts WHERE room = ?1 AND number = first)";
-        self.database.write(owed, [range.0]).map(drop)
-    }
-
     /// From now on the room has nothing.
     pub fn forget(&mut self, id: RoomId) -> Result<()> {
         let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
@@ -58,6 +32,7 @@ impl Timeline {
         self.forgotten.insert(old);
         self.unsaved.insert(id);
         self.unplaced.remove(&id);
+        self.expiring.remove(&id);
         self.digests.remove(&id);
         self.forget_arrivals(old)
     }
@@ -77,6 +52,7 @@ impl Timeline {
                 "owed",
                 "unindexed",
                 "reviews",
+                "expiries",
                 "inherited",
                 "forgotten",
             ] {

@@ -9,7 +9,7 @@ use rooms::record::Content;
 use rusqlite::Connection;
 use tempfile::TempDir;
 
-use super::tests::{HOUR, ROOM, edit, find, open, post};
+use super::tests::{HOUR, ROOM, edit, find, finish_reviews, open, post};
 use super::*;
 use crate::failing_reads::with_failing_reads;
 
@@ -222,6 +222,7 @@ fn expired_text_leaves_the_disk_and_the_file_shrinks() {
     let size = || files(&dir).iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
     let (before, start) = (size(), Instant::now());
     timeline.expire(ROOM, clock::wall_clock() - HOUR / 2, &[].into()).unwrap();
+    finish_reviews(&mut timeline);
     timeline.commit().unwrap();
     settle(&mut timeline, &[]);
     println!("{before} bytes became {} in {:?}", size(), start.elapsed());

@@ -14,6 +14,7 @@ mod amendments;
 mod arrivals;
 mod dropping;
 mod erasing;
+mod expiry;
 mod index;
 mod lookup;
 mod marks;
@@ -110,6 +111,7 @@ const SCHEMA: &str = "
         PRIMARY KEY (room, account, first)
     ) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS by_second ON owed (room, account, second);
+    CREATE TABLE IF NOT EXISTS expiries (room INTEGER NOT NULL, through INTEGER NOT NULL, spared TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS forgotten (room INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS erasures (
         room BLOB, id BLOB, author BLOB, after INTEGER NOT NULL, PRIMARY KEY (room, id, author)
@@ -184,7 +186,8 @@ pub struct Timeline {
     erasing: erasing::Progress,
     /// The keys of rooms that were [forgotten](Self::forget), and still have rows.
     pub forgotten: BTreeSet<i64>,
-    /// The rooms with a review under way.
+    expiring: HashMap<RoomId, expiry::Progress>,
+    /// The rooms with a review or an expiry under way.
     pub unreviewed: BTreeSet<RoomId>,
     /// How many posts of each have been reviewed since the last commit.
     reviewed: HashMap<RoomId, usize>,
@@ -255,7 +258,7 @@ impl Timeline {
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
                 OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
             dropped, key IN inherited, EXISTS (SELECT 1 FROM unindexed WHERE room = key),
-            EXISTS (SELECT 1 FROM reviews WHERE room = key) FROM rooms";
+            EXISTS (SELECT 1 FROM reviews WHERE room = key), key IN (SELECT room FROM expiries) FROM rooms";
         let read = |row: &Row| {
             let (key, has_history) = (row.get(1)?, row.get(2)?);
             let end = Position(unsigned(row, 3)?.unwrap_or(0));
@@ -267,6 +270,7 @@ impl Timeline {
                 row.get::<_, bool>(5)?,
                 row.get::<_, bool>(8)?,
                 row.get::<_, bool>(9)?,
+                row.get::<_, bool>(10)?,
             ))
         };
         let listed = database.sound("rooms", sql, [integer(AWAITED)], |row| {
@@ -285,14 +289,15 @@ impl Timeline {
             ..Self::over(database, clock)
         };
         for (id, room) in listed {
-            let Ok((room, is_unplaced, is_unindexed, is_unreviewed)) = room else {
+            let Ok((room, is_unplaced, is_unindexed, is_unreviewed, is_expiring)) = room else {
                 timeline.set_aside(id);
                 continue;
             };
             timeline.rooms.insert(id, room);
             timeline.unplaced.extend(is_unplaced.then_some(id));
             timeline.unindexed.extend(is_unindexed.then_some(id));
-            timeline.unreviewed.extend(is_unreviewed.then_some(id));
+            timeline.unreviewed.extend((is_unreviewed || is_expiring).then_some(id));
+            timeline.expiring.extend(is_expiring.then_some((id, expiry::START)));
             timeline.load_arrivals(id)?;
         }
         Ok(timeline)
@@ -324,6 +329,7 @@ impl Timeline {
             indexing: index::Progress::default(),
             erasing: erasing::Progress::new(),
             forgotten: BTreeSet::new(),
+            expiring: HashMap::new(),
             unreviewed: BTreeSet::new(),
             reviewed: HashMap::new(),
             news: BTreeSet::new(),

@@ -22,7 +22,8 @@ impl Timeline {
     ) -> Result<()> {
         let scopes = if scope == Scope::All { self.origins(room)? } else { vec![scope] };
         for scope in scopes {
-            let has_time = self.reviewed.get(&room).is_none_or(|it| *it < AT_ONCE);
+            let has_time = !self.expiring.contains_key(&room)
+                && self.reviewed.get(&room).is_none_or(|it| *it < AT_ONCE);
             let rest = if has_time { self.review_part(room, scope, 0, &shows)? } else { Some(0) };
             rest.into_iter().try_for_each(|after| self.put_off(room, scope, after))?;
         }
@@ -35,6 +36,9 @@ impl Timeline {
         room: RoomId,
         shows: impl Fn(NodeId, &Byline) -> bool,
     ) -> Result<()> {
+        if self.expiring.contains_key(&room) {
+            return self.expire_next(room);
+        }
         let (sql, key) = ("SELECT scope, after FROM reviews WHERE room = ?", self.room(room).key);
         let next = self
             .rows(room)

@@ -114,6 +114,7 @@ fn messages_of_one_time_each_get_a_position_and_leave_the_index_as_they_expire()
     }
     assert_eq!(find(&timeline, "same"), 300);
     timeline.expire(ROOM, clock::wall_clock(), &[].into()).unwrap();
+    finish_reviews(&mut timeline);
     let sql = "SELECT count(*) FROM words";
     assert_eq!(timeline.database.one(sql, [], |row| Ok(row.get(0)?)).unwrap(), Some(0));
 }
@@ -595,15 +596,38 @@ fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
     assert_eq!((find(&timeline, "x"), rows(&timeline)), (1, (1, 1)));
 }
 
-/// All other rooms wait for that turn.
+pub(super) fn finish_reviews(timeline: &mut Timeline) {
+    while timeline.unreviewed.contains(&ROOM) {
+        timeline.review_next(ROOM, |_, _| true).unwrap();
+    }
+}
+
+/// All other rooms wait for a part.
 #[test]
-#[should_panic(expected = "all went in one turn")]
 fn a_large_expiry_is_done_in_parts() {
-    let (mut timeline, _dir) = open();
-    (1..=2000).for_each(|it| timeline.keep(ROOM, said(it), true, true).unwrap());
-    timeline.expire(ROOM, NOW, &[].into()).unwrap();
-    let left = timeline.database.one("SELECT count(*) FROM posts", [], |it| Ok(it.get(0)?));
-    assert_ne!(left.unwrap(), Some(0), "all went in one turn");
+    let (mut timeline, dir) = open();
+    let count = |timeline: &Timeline, condition: &str| -> u32 {
+        let sql = format!("SELECT count(*) FROM posts WHERE {condition}");
+        timeline.database.one(&sql, [], |it| Ok(it.get(0)?)).unwrap().unwrap()
+    };
+    let deleted = Vec::from_iter((1..=2000).map(said));
+    deleted.iter().for_each(|it| timeline.keep(ROOM, it.clone(), false, true).unwrap());
+    timeline.expire(ROOM, NOW, &[deleted[7].post.id].into()).unwrap();
+    assert!(count(&timeline, "1") > 1500, "all went in one turn");
+    // Their deletions have expired with them.
+    timeline.review(ROOM, Scope::All, |_, _| true).unwrap();
+    timeline.commit().unwrap();
+    drop(timeline);
+
+    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine(), 1).unwrap();
+    while count(&timeline, "1") > 1 {
+        assert!(timeline.unreviewed.contains(&ROOM) && count(&timeline, "shown") == 0);
+        let before = count(&timeline, "1");
+        timeline.review_next(ROOM, |_, _| true).unwrap();
+        assert!((1..500).contains(&(before - count(&timeline, "1"))));
+    }
+    finish_reviews(&mut timeline);
+    assert!(timeline.post(ROOM, deleted[7].post.id).unwrap().unwrap().is_shown);
 }
 
 #[test]

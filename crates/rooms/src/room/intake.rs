@@ -11,12 +11,14 @@ use super::{Carrier, Part, Room, Scope};
 use crate::crypto::Secret;
 use crate::keyring::{Keyring, flooders};
 use crate::packet::{Item, credential_id, unpack};
-use crate::record::{Act, Change, Signed};
+use crate::record::{Act, Change, Role, Signed};
 use crate::roster::Roster;
 use crate::{KeyId, Kind, Network, RecordId};
 
 /// Past this many bytes of items without a key, the oldest go, and the log is read again when a key comes.
 const MAX_UNOPENED: usize = 2 << 20;
+/// A debug build judges a log of up to so many records twice.
+const MAX_CHECKED: usize = 100;
 /// Roughly the memory that holding anything takes, beside its bytes.
 pub(super) const OVERHEAD: usize = 256;
 
@@ -53,15 +55,20 @@ impl Room {
         network: &Network,
         readers: impl FnOnce() -> Vec<Identity>,
     ) -> Settled {
-        let mut settled = Settled::default();
-        let has_news = self.news.changes || self.news.keys;
-        let has_keys = self.address.kind == Kind::Private && has_news;
+        let (mut settled, judged) = (Settled::default(), self.judged);
+        let mut has_news = self.news.changes || self.news.keys;
+        let has_keys =
+            self.address.kind == Kind::Private && (has_news || !self.news.grants.is_empty());
         let readers = if has_keys { readers() } else { Vec::new() };
         // A key may open a grant, whose holder's word for older keys then counts.
         let mut has_grown = false;
         loop {
+            for id in mem::take(&mut self.news.grants) {
+                has_grown |= !self.news.changes && self.judge_grant(id, &mut settled);
+            }
             if mem::take(&mut self.news.changes) {
                 self.news.deletions.clear();
+                has_news = true;
                 has_grown |= self.judge(&mut settled);
             }
             for id in mem::take(&mut self.news.deletions) {
@@ -77,10 +84,16 @@ impl Room {
             self.keyring = Keyring::of(&self.roster, self.records(), &self.secrets, &known);
             self.news.unsaved.extend((self.keyring.checked != known).then_some(Part::Checked));
         }
-        if has_news {
+        if has_news || has_keys {
             self.unconfirmed = self.find_unconfirmed();
             self.unconfirmed_moves = self.find_unconfirmed_moves();
         }
+        debug_assert!(
+            self.judged == judged
+                || self.records.len() > MAX_CHECKED
+                || self.roster == Roster::of(&self.address, self.records()),
+            "a record that was judged alone has another verdict among all"
+        );
         if mem::take(&mut self.news.nodes) {
             let sound =
                 self.credentials.iter().filter(|(_, it)| !network.directory.is_revoked(&it.0));
@@ -135,13 +148,19 @@ impl Room {
     }
 
     pub(super) fn hold(&mut self, record: Signed<Change>, carrier: Carrier) {
-        if let Act::Presence(presence) = &record.body.act {
-            self.presences.entry(record.author).or_default().insert((presence.version, record.id));
-            self.news.presences = true;
-        } else if let Act::Delete(_) = record.body.act {
-            self.news.deletions.push(record.id);
-        } else {
-            self.news.changes = true;
+        match &record.body.act {
+            Act::Presence(presence) => {
+                self.presences
+                    .entry(record.author)
+                    .or_default()
+                    .insert((presence.version, record.id));
+                self.news.presences = true;
+            }
+            Act::Delete(_) => self.news.deletions.push(record.id),
+            // Whether a void link is passed on depends on its author's others.
+            Act::Grant { role, .. } if *role != Role::Link => self.news.grants.push(record.id),
+            Act::Key(_) | Act::OldKeys { .. } => self.news.keys = true,
+            _ => self.news.changes = true,
         }
         self.latest = self.latest.max(carrier.sent_at);
         self.news.bytes += record.bytes.len() + OVERHEAD;
@@ -255,6 +274,22 @@ impl Room {
         true
     }
 
+    /// Returns whether it counts. If it cannot be judged alone, all is.
+    fn judge_grant(&mut self, id: RecordId, settled: &mut Settled) -> bool {
+        let (record, _) = &self.records[&id];
+        let Act::Grant { to, .. } = record.body.act else { unreachable!("it is a grant") };
+        let verdict = self.roster.add_grant(record);
+        self.news.changes = verdict.is_none();
+        self.judged += 1;
+        let counts = verdict == Some(true);
+        settled.reviews.extend(counts.then_some(Scope::Author(to)));
+        if counts && !self.stored.contains_key(&id) {
+            self.unconfirmed.insert(id);
+            self.unconfirmed_moves.extend(record.is_plain().then_some(id));
+        }
+        counts
+    }
+
     /// No other verdict rests on a deletion, so the room need not be judged anew. Returns whether it counts.
     fn judge_deletion(&mut self, id: RecordId, settled: &mut Settled) -> bool {
         let (record, _) = &self.records[&id];
@@ -266,6 +301,7 @@ impl Room {
                 settled.reviews.push(Scope::Message(message));
             }
         }
+        self.roster.actors.insert(record.author);
         self.roster.valid.extend(counts.then_some(id));
         if self.roster.rests_on(id) && !self.stored.contains_key(&id) {
             self.unconfirmed.insert(id);

@@ -82,8 +82,9 @@ pub struct Room {
 /// What has changed, and is not yet taken account of.
 #[derive(Default)]
 struct News {
-    /// Other than deletions.
+    /// Those for which all must be judged anew.
     changes: bool,
+    grants: Vec<RecordId>,
     deletions: Vec<RecordId>,
     keys: bool,
     nodes: bool,

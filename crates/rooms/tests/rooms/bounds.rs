@@ -324,11 +324,18 @@ fn a_deletion_costs_the_same_however_long_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "the whole log was judged again")]
 fn a_grant_costs_the_same_however_long_the_log() {
     let cost = cost_of_ten(|rng| {
         let to = AccountId(base::NodeId(rng.bytes()));
         record::Act::Grant { to, role: record::Role::Member, after: [].into() }
     });
+    assert_eq!(cost, 10);
+}
+
+#[test]
+#[should_panic(expected = "the whole log was judged again")]
+fn an_unban_costs_the_same_however_long_the_log() {
+    let cost =
+        cost_of_ten(|rng| record::Act::Unban([RecordId(base::MessageId(rng.bytes()))].into()));
     assert!(cost < 1000, "the whole log was judged again");
 }
