@@ -79,3 +79,9 @@ Eight accounts could still do that, with receivers that had not failed before. N
 The 128 sockets are split 96 to 32, where they were even. Freeing a slot after 2 s of silence would bound the wait for any number of accounts, but needs five times the sockets, which the node does not reserve.
 
 Ten rules were taken out one by one, to see a test fail for each. None failed without the wait for a room to be read after a start, so that got a test of its own.
+
+## `reqwest` cannot bound what it reads
+
+A filtering resolver in `reqwest` 0.13 would do for addresses, redirects and proxies, with a second check for literal addresses, which skip the resolver. But hyper skips any number of interim heads, and `reqwest` has no limit on them, no hook for them,
+and a connection type that cannot be wrapped. Against a local server that sends `100 Continue` without end, one request of a release build read 340 MB and took 3.4 s of CPU, all that a busy machine gave it, until its timeout of 10 s.
+Today's sender stops at 64 KiB, which `endless_continues` demands. So it stays: about 70 lines that join hyper and rustls.
