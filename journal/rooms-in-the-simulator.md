@@ -18,7 +18,7 @@ A trial is a minute of simulated time and takes about 2 s of one core in a test 
 
 Not built: the engine as a `mesh::Machine` around the core. That would run on the simulator's threads, and the engine is not `Send`.
 
-## What 520 seeds found
+## What the seeds found
 
 | seeds | fault | cause | change |
 |---|---|---|---|
@@ -27,13 +27,16 @@ Not built: the engine as a `mesh::Machine` around the core. That would run on th
 | 4 of 520, of which one was traced | A client kept a deleted message. | An old file read it again, and a review hid it before it had a position. That gave no number. | It gets one. |
 | 3 of the 6 swaps that were traced | A sender's messages were swapped in history. | Beside a fast clock they are 1 µs apart, and one whose position was taken moved past the next. | History is placed above the post before it. |
 | 5 of 520 | A member got `403`. | An old `accounts.db` lacked her join after a removal. | `503` until her backup is read. |
+| 2 of 1,000 | A private message came a minute late. | It was on its way as the room moved, and a node that started or joined just then read the old topic once and waited. | The latest old topics are followed at once, as they were after that minute. |
+| 1 of 1,000 | A slow clock's message counted as read, after the first change. | The backup's earlier join took the kept mark, and its later join dropped it. | A saved mark names its join. |
 
 ## Left
 
 - A slow clock's message that is dated before a join counts as read if `rooms.db` is lost before it comes. A mark at every join would mend that, at a sync and a set of digests for each. It is a known issue.
-- Streams swapped a sender's messages around faults in the other three. The rule leaves out messages that met a fault.
 
 ## Wrong guesses
 
 - The first swaps came from the simulator: it did not save the times of topics, as a node does. Only the rest were real.
+- The other three swaps were the streams' own, and ended when readers began to hold a message for its predecessor.
+- The first change for the `403` asked the room whether she was back. A crash just after the join left the room not knowing either.
 - The rule for positions forgot that a node reads a room again after a leave.

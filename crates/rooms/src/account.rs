@@ -129,6 +129,9 @@ struct Annex {
 #[derive(Deserialize)]
 struct Row(Account, #[serde(deserialize_with = "read_if_there")] Option<Annex>);
 
+#[derive(Deserialize)]
+struct MarksRow(Marks, #[serde(deserialize_with = "read_if_there")] Vec<Option<Stamp>>);
+
 #[derive(Serialize, Deserialize)]
 struct Export {
     network: NetworkId,
@@ -188,6 +191,22 @@ impl Account {
 
     pub(crate) fn load(row: &[u8]) -> Option<Self> {
         decode(row).map(|Row(account, annex)| account.with(annex))
+    }
+
+    /// The row that has its marks beside the messages, if it has any. The times of their joins follow them.
+    pub(crate) fn save_marks(&self) -> Option<Vec<u8>> {
+        let joins =
+            Vec::from_iter(self.marks.keys().map(|room| self.rooms.get(room).map(|it| it.at)));
+        (!self.marks.is_empty()).then(|| codec::encode(&(&self.marks, joins)))
+    }
+
+    /// Releases before 0.5.0 saved no times.
+    pub(crate) fn load_marks(
+        row: &[u8],
+    ) -> Option<impl Iterator<Item = (RoomId, Mark, Option<Stamp>)> + use<>> {
+        let MarksRow(marks, joins) = decode(row)?;
+        let all = marks.into_iter().zip(joins.into_iter().chain(std::iter::repeat(None)));
+        Some(all.map(|((room, mark), at)| (room, mark, at)).filter(|it| it.1.is_sound()))
     }
 
     fn annex(&self) -> Option<Annex> {

@@ -92,17 +92,10 @@ fn judge_look(record: &Record, look: &Look, breaches: &mut Breaches) {
         let post = &record.posts[*index];
         let is_own = post.room == *room && post.id.as_ref().is_none_or(|it| it == id);
         breaches.demand(had.insert(index) && is_own, Rule::ShownOnce, case(*index));
-        let is_in_order =
-            latest.insert(post.author, index) <= Some(index) || met_fault(record, post);
+        let is_in_order = latest.insert(post.author, index) <= Some(index);
         breaches.demand(is_in_order, Rule::SendersOrder, case(*index));
         breaches.demand(may_see(record, *reader, post, *ended), Rule::OutSeesNothing, case(*index));
     }
-}
-
-/// Streams can then swap it with its sender's next, which is a known issue.
-fn met_fault(record: &Record, post: &Post) -> bool {
-    let sending = post.versions[0];
-    record.faults.iter().any(|it| it.began <= sending.ended && sending.began <= it.ended + FRESH)
 }
 
 fn judge_positions<'a>(

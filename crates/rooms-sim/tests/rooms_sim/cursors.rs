@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use client::Code;
+use futures_util::future::join;
 use rooms_sim::{File, Person, Town, code, each, text};
 use serde_json::{Value, json};
-use sim::{Blocks, Node};
+use sim::{Blocks, Node, Settings};
 
 use crate::{RELAYS, network};
 
@@ -253,5 +254,31 @@ fn a_slow_clocks_first_message_after_a_join_is_unread_though_the_timeline_is_los
         town.start(bob.node);
         bob.sees(&room, &["news"]).await;
         assert_eq!(counts(&bob).await, [1, 0], "it counts as read");
+    });
+}
+
+#[test]
+fn a_send_that_a_move_has_overtaken_reaches_a_node_that_starts_in_between() {
+    Town::run(Settings { relays: 3, ..network() }, async |town| {
+        let (ada, bob, room) = town.pair("private").await;
+        let cy = Person::new(&town, Node(5), "cy");
+        cy.call("join", ada.call("link", json!({ "room": room })).await).await;
+        bob.say(&room, "first").await;
+        cy.sees(&room, &["first"]).await;
+        let mut cursor = cy.me().await["cursor"].take();
+        let cut = town.world().partition(&[bob.node], Blocks::Both);
+        let meanwhile = async {
+            ada.call("close_links", json!({ "room": room })).await;
+            town.sleep(Duration::from_millis(500)).await;
+            town.restart(cy.node);
+            town.sleep(Duration::from_secs(1)).await;
+            town.world().heal(cut);
+        };
+        join(bob.try_once("send", json!({ "room": room, "text": "slow" })), meanwhile)
+            .await
+            .0
+            .unwrap();
+        town.sleep(rooms::FRESH).await;
+        assert_eq!(poll(&cy, &mut cursor).await, ["slow"]);
     });
 }

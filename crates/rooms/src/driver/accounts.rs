@@ -202,7 +202,7 @@ impl<E: Clone> Driver<E> {
         if !account.set_mark(room, mark) {
             return false;
         }
-        self.cx.save(Slot::Marks(id), Some(base::codec::encode(&account.marks)));
+        self.cx.save(Slot::Marks(id), account.save_marks());
         self.marked.insert(id);
         if self.cx.spared.contains(&Slot::Marks(id)) {
             self.save_account(id);
@@ -317,9 +317,8 @@ impl<E: Clone> Driver<E> {
         let is_expelled =
             || !room.roster.person(id).expulsions().is_subset(&account.rooms[&room.id].after);
         let has_left = || room.presences(id).next().is_some_and(|(_, it, _)| !it.is_in);
-        // An old copy of the account lacks a join since its removal, which the room may know of.
-        let may_be_back =
-            || account.is_catching_up && room.member(id).is_some_and(|it| it.name.is_some());
+        // An old copy of the account may lack a join since its removal.
+        let may_be_back = || account.is_catching_up && room.role(id).is_some();
         Some(match standing {
             Standing::Removed if may_be_back() => Standing::Unknown,
             Standing::Removed if is_expelled() => standing,

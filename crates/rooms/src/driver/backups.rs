@@ -87,7 +87,7 @@ impl<E: Clone> Driver<E> {
             match fact {
                 Fact::Name(..) => self.announce(id),
                 Fact::Room(_, Some(joined)) => {
-                    self.claim_mark(id, joined.address.id());
+                    self.claim_mark(id, &joined);
                     self.seat_in(joined.address, id)
                 }
                 Fact::Room(room, None) => {
@@ -106,8 +106,7 @@ impl<E: Clone> Driver<E> {
         }
         // A join or a leave ends a mark, which must not come back from the other file.
         if let Some(account) = self.accounts.get(&id).filter(|_| has_news) {
-            let marks = Some(&account.marks).filter(|it| !it.is_empty());
-            self.cx.save(super::Slot::Marks(id), marks.map(base::codec::encode));
+            self.cx.save(super::Slot::Marks(id), account.save_marks());
         }
         self.cx.outputs.extend(has_news.then_some(Output::AccountChanged(id)));
     }

@@ -35,7 +35,7 @@ pub use twins::WATCH;
 use crate::crypto::{Rng, Secret};
 use crate::record::Byline;
 use crate::room::{Carrier, Part};
-use crate::{Account, AccountId, Address, Error, Kind, Link, Network};
+use crate::{Account, AccountId, Address, Error, Joined, Kind, Link, Network};
 use crate::{RecordId, Room, RoomId, Scope};
 use api::Source;
 use backups::Backup;
@@ -252,12 +252,13 @@ impl<E: Clone> Driver<E> {
                 self.seat(account)
             }
             Slot::Marks(id) => {
-                let marks: crate::account::Marks = crate::record::decode(&value)?;
-                for (room, mark) in marks.into_iter().filter(|(_, it)| it.is_sound()) {
-                    let account =
-                        self.accounts.get_mut(&id).filter(|it| it.rooms.contains_key(&room));
-                    let Some(account) = account else {
-                        self.unclaimed.marks.entry(id).or_default().insert(room, mark);
+                for (room, mark, joined) in Account::load_marks(&value)? {
+                    let is_of_join = |it: &Joined| joined.is_none_or(|at| at == it.at);
+                    let account = self.accounts.get_mut(&id);
+                    let Some(account) =
+                        account.filter(|it| it.rooms.get(&room).is_some_and(is_of_join))
+                    else {
+                        self.unclaimed.marks.entry(id).or_default().insert(room, (mark, joined));
                         continue;
                     };
                     // Either file may be an old copy.

@@ -19,7 +19,7 @@ use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, RecordId, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 pub(super) const LINGER: Duration = Duration::from_secs(60);
-/// An import can still add to it, so so many of those are followed, the latest first.
+/// A slow send or an import can still add to it, so so many of those are followed, the latest first.
 const MAX_FOLLOWED: usize = 16;
 /// The others are read ever more rarely. A room makes one such read in this time at most.
 const LOOK_BACK: Duration = Duration::from_secs(10);
@@ -270,7 +270,7 @@ impl<E: Clone> Space<E> {
 
     fn drive_topics(&mut self, cx: &mut Cx<E>) {
         let (may_be_alone, count) = (self.room.may_have_moved_alone(), self.topics.len() as u32);
-        let left = self.topics.iter().filter(|(_, it)| it.open_until.is_none());
+        let left = self.topics.iter().filter(|(key, _)| !is_in_use(&self.room, **key));
         let last_use = |key: Option<KeyId>| Some((self.room.secrets.get(&key?)?.1, key));
         let mut left = BinaryHeap::from_iter(left.filter_map(|(key, _)| last_use(*key)));
         let followed = Vec::from_iter((0..MAX_FOLLOWED).map_while(|_| left.pop()).map(|it| it.1));

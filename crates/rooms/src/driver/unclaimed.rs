@@ -3,9 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base::Stamp;
+
 use super::Driver;
-use crate::account::Marks;
-use crate::{AccountId, RoomId};
+use crate::{AccountId, Joined, Mark, RoomId};
+
+/// Each with the time of the join that it belongs to, if that was saved.
+type Marks = BTreeMap<RoomId, (Mark, Option<Stamp>)>;
 
 #[derive(Default)]
 pub(super) struct Unclaimed {
@@ -28,11 +32,16 @@ impl<E: Clone> Driver<E> {
         }
     }
 
-    /// The account has just come to have the room on its list.
-    pub(super) fn claim_mark(&mut self, id: AccountId, room: RoomId) {
-        let mark = self.unclaimed.marks.get_mut(&id).and_then(|it| it.remove(&room));
-        if let Some((mark, account)) = mark.zip(self.accounts.get_mut(&id)) {
-            account.set_mark(room, mark);
+    /// The account has just come to have this join on its list.
+    pub(super) fn claim_mark(&mut self, id: AccountId, joined: &Joined) {
+        let Some((marks, account)) = self.unclaimed.marks.get(&id).zip(self.accounts.get_mut(&id))
+        else {
+            return;
+        };
+        let room = joined.address.id();
+        if let Some((mark, _)) = marks.get(&room).filter(|it| it.1.is_none_or(|at| at == joined.at))
+        {
+            account.set_mark(room, mark.clone());
         }
     }
 }
