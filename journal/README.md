@@ -385,7 +385,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 - [97f9fa98 is 0.4.0, and live peers of 0.3.0 are no longer supported](each-release-links-to-one.md)
 - [The simulator is parallel, and still replays from a seed](simulator.md)
-- [It runs the chat's engine too, which found six faults](rooms-in-the-simulator.md)
+- [It runs the chat's engine too](rooms-in-the-simulator.md)
 - [It can run the real transport on slow machines](slow-machines-in-the-simulator.md)
 - [The bench checks every answer without slowing the load](checking-a-run.md)
 - [The bench has slow machines and full pages](an-honest-bench.md)

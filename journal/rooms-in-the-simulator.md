@@ -29,14 +29,17 @@ Not built: the engine as a `mesh::Machine` around the core. That would run on th
 | 5 of 520 | A member got `403`. | An old `accounts.db` lacked her join after a removal. | `503` until her backup is read. |
 | 2 of 1,000 | A private message came a minute late. | It was on its way as the room moved, and a node that started or joined just then read the old topic once and waited. | The latest old topics are followed at once, as they were after that minute. |
 | 1 of 1,000 | A slow clock's message counted as read, after the first change. | The backup's earlier join took the kept mark, and its later join dropped it. | A saved mark names its join. |
+| 1 of 60 | A sender's messages were swapped at a move. | The old topic's last read had begun before the move. | Only a later one counts. |
 
 ## Left
 
 - A slow clock's message that is dated before a join counts as read if `rooms.db` is lost before it comes. A mark at every join would mend that, at a sync and a set of digests for each. It is a known issue.
+- A send that is on its way as a private room moves goes to the old topic, and its sender's next to the new one. If the old stream is slow then, readers swap them. It is a known issue, and the rule leaves out private messages near a fault.
+  A read of the old topic before each author's first message in the new one would mend it, and delay a busy room after every leave. That was not measured.
 
 ## Wrong guesses
 
 - The first swaps came from the simulator: it did not save the times of topics, as a node does. Only the rest were real.
-- The other three swaps were the streams' own, and ended when readers began to hold a message for its predecessor.
+- I blamed the other swaps on the streams, and expected them to end once readers held a message for its predecessor. Three of 300 seeds still had one. The two that were traced crossed a move.
 - The first change for the `403` asked the room whether she was back. A crash just after the join left the room not knowing either.
 - The rule for positions forgot that a node reads a room again after a leave.

@@ -1,5 +1,6 @@
 //! One node's engine, and its files. The node's users outlast every fault, as their log does.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -58,6 +59,10 @@ struct Process {
     replies: Vec<(u64, Reply)>,
     errands: Vec<Errand>,
     asked: Vec<Asked>,
+    /// The numbers of the subscriptions that it has made.
+    streams: Vec<u64>,
+    /// What those that are [stalled](Machine::stall_streams) have brought.
+    stalled: BTreeMap<u64, Vec<Reply>>,
 }
 
 pub struct Machine {
@@ -106,8 +111,9 @@ impl Machine {
         let identity = world.setup(self.node).identity.clone();
         let host = Rc::new(Host::new(identity, self.users.clone(), shown, cpu));
         host.commands.borrow_mut().push((OPENING, Command::Membership));
-        let (engine, replies, errands, asked) = Default::default();
-        self.process = Some(Process { engine, host, session, replies, errands, asked });
+        let (engine, replies, errands, asked, streams, stalled) = Default::default();
+        self.process =
+            Some(Process { engine, host, session, replies, errands, asked, streams, stalled });
     }
 
     /// The node has stopped. Unless that `is_clean`, the engine has no time to write anything.
@@ -144,8 +150,21 @@ impl Machine {
         if self.trace && call.number != OPENING {
             eprintln!("{at:?}: {node} hears {}: {:.300}", call.number, format!("{reply:?}"));
         }
-        let process = self.process.iter_mut().filter(|it| it.session == call.session);
-        process.zip([reply]).for_each(|(it, reply)| it.replies.push((call.number, reply)));
+        let Some(process) = self.process.as_mut().filter(|it| it.session == call.session) else {
+            return;
+        };
+        match process.stalled.get_mut(&call.number) {
+            Some(waiting) => waiting.push(reply),
+            None => process.replies.push((call.number, reply)),
+        }
+    }
+
+    pub fn stall_streams(&mut self, is_on: bool) {
+        let Process { streams, stalled, replies, .. } = self.process.as_mut().expect("it runs");
+        let new = streams.iter().filter(|_| is_on).map(|number| (*number, Vec::new())).collect();
+        for (number, waiting) in std::mem::replace(stalled, new) {
+            replies.extend(waiting.into_iter().map(|it| (number, it)));
+        }
     }
 
     /// Sends what the last round has left once that is over, and begins the next if there is work.
@@ -220,6 +239,7 @@ impl Process {
                     format!("{command:?}")
                 );
             }
+            self.streams.extend(matches!(command, Command::Subscribe { .. }).then_some(number));
             let call = Call { session: self.session, number };
             world.inject(node, world.now(), Input::Command { call, command });
         }

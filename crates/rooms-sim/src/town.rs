@@ -165,6 +165,11 @@ impl Town {
         self.machine(node).failure = Some(failure);
     }
 
+    /// Holds back all that the node's present streams bring, as a store's failure can, until this is undone.
+    pub fn stall_streams(&self, node: Node, is_on: bool) {
+        self.machine(node).stall_streams(is_on);
+    }
+
     pub fn is_down(&self, node: Node) -> bool {
         self.machine(node).is_down()
     }

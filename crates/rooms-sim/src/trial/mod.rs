@@ -27,6 +27,8 @@ const STORM: Duration = Duration::from_secs(30);
 const CALM: Duration = Duration::from_secs(20);
 /// Some nodes' clocks are so many milliseconds ahead or behind.
 const SKEW: i64 = 3000;
+/// Those of the rooms.
+const KINDS: [&str; 2] = ["public", "private"];
 /// The first person, who has made the rooms.
 const OWNER: usize = 0;
 
@@ -91,7 +93,7 @@ impl Trial {
             accounts.push(people[index].id().await);
             story.push(format!("person {index} is on {node}"));
         }
-        for kind in ["public", "private"] {
+        for kind in KINDS {
             let create = json!({ "name": "Garden", "kind": kind });
             rooms.push(text(&people[OWNER].call("create", create).await["room"]));
         }

@@ -95,6 +95,7 @@ pub struct Summary {
 pub struct Record {
     /// The network and its faults, in words.
     pub story: Vec<String>,
+    pub faults: Vec<Span>,
     pub posts: Vec<Post>,
     pub looks: Vec<Look>,
     pub updates: Vec<Update>,

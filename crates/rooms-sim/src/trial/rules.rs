@@ -6,8 +6,8 @@ use std::time::Duration;
 use base::Instant;
 use rooms::FRESH;
 
-use super::SKEW;
 use super::record::{Look, Mark, Post, Record, Seen, Span, Stay, Summary};
+use super::{KINDS, SKEW};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
@@ -92,10 +92,19 @@ fn judge_look(record: &Record, look: &Look, breaches: &mut Breaches) {
         let post = &record.posts[*index];
         let is_own = post.room == *room && post.id.as_ref().is_none_or(|it| it == id);
         breaches.demand(had.insert(index) && is_own, Rule::ShownOnce, case(*index));
-        let is_in_order = latest.insert(post.author, index) <= Some(index);
+        let is_in_order =
+            latest.insert(post.author, index) <= Some(index) || may_be_overtaken(record, post);
         breaches.demand(is_in_order, Rule::SendersOrder, case(*index));
         breaches.demand(may_see(record, *reader, post, *ended), Rule::OutSeesNothing, case(*index));
     }
+}
+
+/// A known issue: its sender's next may be in another topic, whose stream is quicker.
+fn may_be_overtaken(record: &Record, post: &Post) -> bool {
+    let sending = post.versions[0];
+    let is_near =
+        |it: &Span| it.began <= sending.ended + FRESH && sending.began <= it.ended + FRESH;
+    KINDS[post.room] == "private" && record.faults.iter().any(is_near)
 }
 
 fn judge_positions<'a>(

@@ -282,3 +282,26 @@ fn a_send_that_a_move_has_overtaken_reaches_a_node_that_starts_in_between() {
         assert_eq!(poll(&cy, &mut cursor).await, ["slow"]);
     });
 }
+
+#[test]
+#[should_panic(expected = "it was overtaken")]
+fn a_send_that_is_on_its_way_as_the_room_moves_stays_before_its_senders_next() {
+    Town::run(network(), async |town| {
+        let (ada, bob, room) = town.pair("private").await;
+        bob.say(&room, "first").await;
+        ada.sees(&room, &["first"]).await;
+        town.stall_streams(ada.node, true);
+        let cut = town.world().partition(&[bob.node], Blocks::Both);
+        let meanwhile = async {
+            ada.call("close_links", json!({ "room": room })).await;
+            town.sleep(Duration::from_millis(500)).await;
+            town.world().heal(cut);
+        };
+        join(bob.say(&room, "slow"), meanwhile).await;
+        town.sleep(rooms::FRESH).await;
+        bob.say(&room, "next").await;
+        town.sleep(Duration::from_secs(1)).await;
+        town.stall_streams(ada.node, false);
+        assert_eq!(ada.texts(&room).await, ["first", "slow", "next"], "it was overtaken");
+    });
+}

@@ -52,6 +52,8 @@ pub(super) struct Feed<E> {
     stream: Option<Ticket>,
     /// It must be read to its end before it is followed again.
     is_behind: bool,
+    /// A read that began before this number does not end that.
+    behind_since: u64,
     end: Option<End>,
     /// Of the last read that reached the end.
     whole: Option<Start>,
@@ -74,6 +76,7 @@ impl<E: Clone> Feed<E> {
             topic,
             unpaid: None,
             is_behind: false,
+            behind_since: 0,
             is_finished: false,
             end: None,
             cursor,
@@ -107,8 +110,8 @@ impl<E: Clone> Feed<E> {
     }
 
     /// Its stream may be late.
-    pub fn catch_up(&mut self) {
-        self.is_behind = true;
+    pub fn catch_up(&mut self, cx: &mut Cx<E>) {
+        (self.is_behind, self.behind_since) = (true, cx.number());
     }
 
     /// Whether it has all that was acknowledged before this was first asked. So that ends even if the topic
@@ -274,7 +277,10 @@ impl<E: Clone> Feed<E> {
                 }
                 match more {
                     true => self.ask(cx, start),
-                    false => (self.whole, self.is_behind) = (Some(start), false),
+                    false => {
+                        self.whole = Some(start);
+                        self.is_behind &= start.number < self.behind_since;
+                    }
                 }
                 messages
             }

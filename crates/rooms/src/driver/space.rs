@@ -281,7 +281,7 @@ impl<E: Clone> Space<E> {
             } else if topic.left_at.is_none() {
                 // What it has must be shown before anything of the next.
                 topic.left_at = Some(cx.now.instant);
-                topic.feed.catch_up();
+                topic.feed.catch_up(cx);
             }
             if topic.feed.is_finished() && !is_in_use {
                 topic.open_until = None;
