@@ -48,9 +48,12 @@ The three earlier changes stay for other reasons. The first bounds a steady send
 | A repeat's count was wrong after a reordering. | The stream remembers where its numbering departs from that below. |
 | Past its memory, a stream released every sender unproven. | A backlog waits, and a live stream ends so that its client resumes. Only IRC and rooms release, and only the heaviest sender. |
 | A slow clock could pause other senders. | Only the first seconds of a backlog pause. |
-| Any writer could make a stream say that it is interrupted. | It says so after 11 s, and not 3. |
 
 **One age for a whole line was wrong.** The first try dated a sender's last held message, and took all with smaller keys to be older. After a clock was set back the last key was the oldest message (chatty seed 162). Each is now dated by itself.
 Without that shortcut, a backlog with 700 false names filled the hold at every resume and gave 42 messages in 40 s. That is why a backlog waits.
+
+**Equal stamps broke a proof.** The first that was under way was known by its stamp, so a later one with the same stamp stood in for it (seed 1001). The proof now needs an earlier stamp.
+
+**Saying `interrupted` only after 11 s was wrong.** It kept a false name from causing the notice. But a message that leaves beside its sender's retry can name nothing, since readers may have the retry's first copy, which names less. It then waits 8 s with no fault anywhere (seed 1000), and the stream must say so.
 
 **A sender that outruns all reading now lags.** Live messages used to be given beside its backlog. That is a swap, so they wait.

@@ -161,18 +161,18 @@ impl Held {
     /// And what a later one has told holds for it too.
     fn settle_before(&mut self, number: Number) {
         let Entry { ref message, came, settled, .. } = self.entries[&number];
-        let (through, answered) = match message.predecessor.map(|it| it.standing) {
+        let (until, answered) = match message.predecessor.map(|it| it.standing) {
             Some(Standing::Open(span)) => (message.key.sent_at - span, came),
             _ => (Stamp::MAX, settled),
         };
         let told =
             self.successors(Name::of(message)).take(8).map(|it| self.entries[&it].settled).min();
         let told = told.map(|at| (0, Stamp::MAX, at));
-        for (skipped, through, settled) in told.into_iter().chain([(1, through, answered)]) {
+        for (skipped, until, settled) in told.into_iter().chain([(1, until, answered)]) {
             let entry = |number: &Number| &self.entries[number];
             let earlier = self.chain(number).skip(skipped);
             let earlier = earlier.take_while(|it| entry(it).settled > settled);
-            let earlier = earlier.skip_while(|it| entry(it).message.key.sent_at > through);
+            let earlier = earlier.skip_while(|it| entry(it).message.key.sent_at >= until);
             for number in earlier.collect::<Vec<_>>() {
                 let entry = self.entries.get_mut(&number).expect("it was just found");
                 entry.settled = settled;

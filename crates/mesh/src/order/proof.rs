@@ -224,15 +224,17 @@ fn take_look(now: Instant, held: &mut Held, (look, key): (Look, Key), page: Opti
             return;
         }
         if let Some((age, clock)) = dated {
-            let is_open =
-                it.message.predecessor.is_some_and(|it| matches!(it.standing, Standing::Open(_)));
-            let longest = DEADLINE * u32::from(is_open);
+            let longest = DEADLINE * u32::from(is_open(&it.message));
             it.settled = it.settled.min(now + longest - age);
             it.is_proven |= Some(clock + longest - age) <= it.lap;
         }
         it.looks = it.looks.get(1..).unwrap_or_default();
         it.due = if it.looks.is_empty() { it.settled } else { it.due };
     });
+}
+
+fn is_open(message: &Message) -> bool {
+    message.predecessor.is_some_and(|it| matches!(it.standing, Standing::Open(_)))
 }
 
 /// Whether all that its sender had under way when `message` left are among the `stored`.
@@ -242,5 +244,6 @@ fn is_burst_among(message: &Message, stored: &Map<MessageId, &Message>) -> bool 
     };
     let earlier = |it: &&Message| stored.get(&it.predecessor?.id?).copied();
     let mut burst = std::iter::successors(earlier(&message), earlier).take(stored.len());
-    burst.any(|it| it.key.sent_at == message.key.sent_at - span)
+    // Several may have the stamp of the first that was under way.
+    burst.any(|it| it.key.sent_at < message.key.sent_at - span || !is_open(it))
 }

@@ -125,10 +125,16 @@ impl Senders {
         let (name, key, number) = ((record.topic(), call.user()), record.key(), self.tries);
         let sender = self.all.entry(name).or_default();
         sender.has_chapters |= has_chapters;
-        let predecessor = sender.predecessor(now, (key, is_retry), self.restarted);
+        let mut predecessor = sender.predecessor(now, (key, is_retry), self.restarted);
         let tried = sender.tried.replace((key, now)).map(|it| it.0);
         if is_retry && tried != Some(key) {
             sender.tangled = number;
+            // It follows only earlier messages, and stands for none.
+            if !sender.open.is_empty() && sender.open.values().all(|it| it.0.sent_at > key.sent_at)
+            {
+                let standing = Standing::Answered(Duration::ZERO);
+                predecessor = Some(Predecessor { id: None, standing });
+            }
         }
         if tried.is_some_and(|it| it.sent_at > key.sent_at) {
             sender.descent = number;
@@ -401,6 +407,13 @@ mod tests {
         assert_eq!(publish(5, false, false), after(None, answered));
         assert_eq!(publish(6, false, true), after(None, answered));
         assert_eq!(publish(7, false, true), after(Some(6), answered));
+    }
+
+    #[test]
+    fn a_retry_waits_for_no_later_message_that_is_under_way() {
+        let mut rig = Rig::default();
+        rig.send(2, false);
+        assert_eq!(rig.send(1, true), after(None, Standing::Answered(Duration::ZERO)));
     }
 
     #[test]

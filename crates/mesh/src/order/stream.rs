@@ -9,15 +9,15 @@ use super::name::Name;
 use super::numbering::Numbering;
 use super::proof::{GRACE, Look, Reading, Situation};
 use super::recall::Recall;
-use super::{Action, STAGGER, Shared};
+use super::{Action, Shared};
 use crate::api::{Call, Command, DEADLINE, Event, Notice, Page, Reply};
 use crate::wire::cursor::Cursor;
 
 /// In a backlog, all senders wait so long for the read that shows a predecessor to lie before the stream.
 /// It then comes in history's order.
 const PAUSE: Duration = Duration::from_secs(1);
-/// A stream that has held a message for so long says that it is interrupted. No false name can make it.
-const HELD_UP: Duration = DEADLINE.saturating_add(STAGGER).saturating_add(GRACE);
+/// A stream that has held a message for so long says that it is interrupted.
+const HELD_UP: Duration = Duration::from_secs(3);
 /// The parts below give a message within this time, or say that they are interrupted.
 const SILENCE: Duration = Duration::from_secs(30);
 /// The weight that one stream may hold, and that which it may hold while all together have `MAX_SHARED`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{Instant, Key, MessageId, Now, Predecessor, Set, Standing};
 use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
-use mesh::{Call, Command, Core, Cursor, Frame, Input, Output, Reply, Start};
+use mesh::{Call, Command, Core, Cursor, Frame, Input, Notice, Output, Reply, Start};
 use sim::{Blocks, Node, Settings, World};
 
 use super::callbacks::keepers;
@@ -333,9 +333,10 @@ fn a_cursor_that_has_passed_a_held_message_leads_to_that_alone() {
 
     let prompt = world.subscribe(other, &topic(0), Some(after.clone())).unwrap();
     let mut paced = Resumer::new(&mut world, sender, after);
+    assert!(matches!(world.wait(stream), Reply::Notice(Notice::Interrupted(_))));
     assert!(matches!(world.wait(stream), Reply::Event(it) if it.message.key == held));
+    assert!(matches!(world.wait(stream), Reply::Notice(Notice::Live)));
     assert!(matches!(world.wait(stream), Reply::CaughtUp(Ok(()))));
-    assert_eq!(world.notices(stream), [], "a false name has interrupted it");
     world.run_for(3 * SECOND);
     assert_eq!(given(&mut world, prompt), [held]);
     (0..100).for_each(|_| paced.run_for(&mut world, SECOND / 50));
