@@ -60,6 +60,8 @@ pub struct Reading {
     pause: Backoff,
     /// Since the last sweep, or the last that proved all.
     probes: usize,
+    /// Its last read was a look.
+    has_looked: bool,
 }
 
 /// Of the stream that is to read.
@@ -120,7 +122,9 @@ impl Reading {
         };
         // The first that came goes first, so even a reader that stays only for a moment gets on.
         let first = held.unclear().find(|it| it.due <= now).expect("one is due");
-        let kind = match first.looks.first().filter(|_| first.settled > now || self.probes == 1) {
+        // Within a lap a probe may list what has been given, and the message's age then tells more.
+        let is_worth_a_look = first.settled > now || self.probes == 1 && !self.has_looked;
+        let kind = match first.looks.first().filter(|_| is_worth_a_look) {
             Some(&look) => {
                 let (key, limit) =
                     (first.message.key, if let Look::Back(it) = look { it } else { 1 });
@@ -138,6 +142,7 @@ impl Reading {
             }
         };
         self.under_way = Some((kind, now));
+        self.has_looked = matches!(kind, Kind::Look(..));
         match kind {
             Kind::Sweep => self.probes = 0,
             Kind::Probe(_) => self.probes += 1,
