@@ -54,6 +54,10 @@ Without that shortcut, a backlog with 700 false names filled the hold at every r
 
 **Equal stamps broke a proof.** The first that was under way was known by its stamp, so a later one with the same stamp stood in for it (seed 1001). The proof now needs an earlier stamp.
 
+**A stored message may be on no stream.** History showed a failed try's copy that a sweep did not bring, and the message after its retry took that for proof (seed 1218). While a retry is under way, the origin now gives no stamp to prove anything by.
+
+**A stream dated every held message before it read again**, at one read in 2 s, and so was minutes late (seeds 1117 and 1169). It now alternates.
+
 **Saying `interrupted` only after 11 s was wrong.** It kept a false name from causing the notice. But a message that leaves beside its sender's retry can name nothing, since readers may have the retry's first copy, which names less. It then waits 8 s with no fault anywhere (seed 1000), and the stream must say so.
 
 **A sender that outruns all reading now lags.** Live messages used to be given beside its backlog. That is a swap, so they wait.

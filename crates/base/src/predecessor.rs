@@ -26,6 +26,11 @@ pub enum Standing {
     Open(Duration),
 }
 
+impl Standing {
+    /// Some were under way, and nothing tells which. This is the longest span that fits.
+    pub const UNTOLD: Self = Self::Open(Duration::from_micros(FIRST_TIME / 2 - 1));
+}
+
 impl From<Key> for Predecessor {
     fn from(Key { sent_at: Stamp(time), id }: Key) -> Self {
         let span = Duration::from_micros(time / 2);
@@ -60,7 +65,7 @@ mod tests {
             }
         }
         let longest = Key::from(Predecessor { id: None, standing: Standing::Open(Duration::MAX) });
-        assert!(matches!(Predecessor::from(longest).standing, Standing::Open(_)));
+        assert_eq!(Predecessor::from(longest).standing, Standing::UNTOLD);
         let own = Predecessor::from(Key { sent_at: Stamp(1_800_000_000_000_001), id });
         assert_eq!(own, Predecessor { id: Some(id), standing: Standing::Answered(Duration::ZERO) });
     }

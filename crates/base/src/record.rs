@@ -14,8 +14,6 @@
 //! and a key. One that names a [straggler](Record::after_straggler) has the same with the byte 5.
 //! Its own id leaves the envelope out, so it is the same message wherever it is kept.
 
-use std::time::Duration;
-
 use aws_lc_rs::aead::Nonce;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -141,7 +139,7 @@ impl Record {
     /// One that has no room to say may follow any.
     pub fn predecessor(&self) -> Option<Predecessor> {
         let has_room = ENVELOPE + PREDECESSOR + self.bare().len() <= MAX_RECORD;
-        let unknown = Predecessor { id: None, standing: Standing::Open(Duration::MAX) };
+        let unknown = Predecessor { id: None, standing: Standing::UNTOLD };
         self.named().map(Predecessor::from).or((!has_room).then_some(unknown))
     }
 

@@ -244,8 +244,10 @@ fn is_open(message: &Message) -> bool {
 
 /// Whether all that its sender had under way when `message` left are among the `stored`.
 fn is_burst_among(message: &Message, stored: &Map<MessageId, &Message>) -> bool {
-    let Some(Predecessor { standing: Standing::Open(span), .. }) = message.predecessor else {
-        return true;
+    let span = match message.predecessor.map(|it| it.standing) {
+        Some(Standing::UNTOLD) => return false,
+        Some(Standing::Open(span)) => span,
+        _ => return true,
     };
     let earlier = |it: &&Message| stored.get(&it.predecessor?.id?).copied();
     let mut burst = std::iter::successors(earlier(&message), earlier).take(stored.len());

@@ -62,8 +62,9 @@ struct Sender {
     /// The last retry that came after other tries. Readers may get the copy of its first, which names
     /// none of those. So no try up to this number stands for all before it.
     tangled: u64,
-    /// The last try that was stamped earlier than the one before it.
-    descent: u64,
+    /// While a try up to this number is under way, no stamp tells which are. A later one was stamped
+    /// earlier, or it is a retry, which may look stored where no stream finds it.
+    untold: u64,
     has_chapters: bool,
 }
 
@@ -136,8 +137,10 @@ impl Senders {
                 predecessor = Some(Predecessor { id: None, standing });
             }
         }
-        if tried.is_some_and(|it| it.sent_at > key.sent_at) {
-            sender.descent = number;
+        if is_retry {
+            sender.untold = number;
+        } else if tried.is_some_and(|it| it.sent_at > key.sent_at) {
+            sender.untold = number - 1;
         }
         sender.open.insert(number, (key, call));
         self.under_way.insert(call, Try { sender: name, number, predecessor, part: name.0 });
@@ -248,8 +251,7 @@ impl Sender {
         let ago = since.map(|at| now - at).filter(|ago| *ago < self.memory());
         let acknowledged = self.acknowledged.filter(|it| now - it.0 < NAMED);
         let standing = match self.open.first_key_value() {
-            // One of the others may have been stamped earlier.
-            Some((number, _)) if *number < self.descent => Standing::Open(Duration::MAX),
+            Some((number, _)) if *number <= self.untold => Standing::UNTOLD,
             Some((_, (first, _))) => Standing::Open(key.sent_at - first.sent_at),
             None => Standing::Answered(ago?),
         };
@@ -407,6 +409,17 @@ mod tests {
         assert_eq!(publish(5, false, false), after(None, answered));
         assert_eq!(publish(6, false, true), after(None, answered));
         assert_eq!(publish(7, false, true), after(Some(6), answered));
+    }
+
+    #[test]
+    fn no_stamp_tells_of_a_retry_that_is_under_way() {
+        let mut rig = Rig::default();
+        rig.send(1, false);
+        rig.senders.on_refused(call(1));
+        rig.send(1, true);
+        assert_eq!(rig.send(2, false), after(Some(1), Standing::UNTOLD));
+        rig.acknowledge(1);
+        assert_eq!(rig.send(3, false), after(Some(2), Standing::Open(SECOND)));
     }
 
     #[test]

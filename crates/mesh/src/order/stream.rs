@@ -357,7 +357,8 @@ impl Stream {
             Standing::Answered(ago) => ago.saturating_add(GRACE),
             Standing::Open(earlier) => earlier,
         };
-        let is_at_outset = entry.message.key.sent_at - span <= self.outset;
+        let is_at_outset =
+            entry.message.key.sent_at - span <= self.outset && standing != Standing::UNTOLD;
         (entry.due, entry.looks) = match (Name::before(&entry.message), standing) {
             (Some(_), Standing::Open(_)) if is_at_outset && !is_backlog => {
                 (now + GRACE, Look::AT_OUTSET)
