@@ -61,3 +61,28 @@ Without that shortcut, a backlog with 700 false names filled the hold at every r
 **Saying `interrupted` only after 11 s was wrong.** It kept a false name from causing the notice. But a message that leaves beside its sender's retry can name nothing, since readers may have the retry's first copy, which names less. It then waits 8 s with no fault anywhere (seed 1000), and the stream must say so.
 
 **A sender that outruns all reading now lags.** Live messages used to be given beside its backlog. That is a swap, so they wait.
+
+## What order costs
+
+`ledgerpost sim WORKLOAD --nodes 160 --duration-s 60 --packet-costs 115,70,170,80,140,60,90,230`, with seeds 1, 2 and 3. Before is 6c1d5003. After is the hold as it first landed, on a tree that also had unused bells and other mends of cursors.
+The outages kill a tenth of the nodes for 15 s, and then cut a tenth off for 10 s. Each node has one user, so all its messages in a topic wait for each other.
+
+| | before | after |
+|---|---|---|
+| packets a publish, `harborline.toml` | 136.4, 136.8, 140.2 | 136.8, 138.3, 139.4 |
+| delivery p99 | 437, 431, 438 ms | 437, 438, 431 ms |
+| packets a publish, with outages | 160.4, 153.4, 166.2 | 173.3, 160.8, 172.0 |
+| of those, for history | 26.0, 24.1, 28.9 | 38.8, 32.2, 35.8 |
+| delivery p99 | 1,160, 821, 1,290 ms | 1,177, 1,108, 1,084 ms |
+
+So calm costs nothing that shows, and outages cost 3% to 8% more packets. No real processes were timed.
+
+Of the 2,308 reads for order in the first run with outages, 2,125 were for messages that named nothing. A restarted origin does not know its users' last messages, so each stream that hears from it within 30 s reads once.
+Three ways to spare those were not built. A stop could save all its recent topics. A lease on disk could show how long the node was down. And a stream's own marks may cover the restart, though seldom in the first seconds, when busy topics hear from it.
+
+## What is left
+
+- A message that leaves beside its sender's retry waits 8 s, if other messages came between the retry and its first try.
+- A retry that reaches a shared stream again is given at once to those who joined since, whatever it follows.
+- Rooms' messages have no sender's name, so all accounts of one node wait for each other in a room.
+- One who joins a shared stream waits for what it holds, and is refused after 8 s.
