@@ -272,6 +272,7 @@ pub struct Setup {
     pub ledger: ledger::Config,
     /// `None` for a node that only relays.
     pub store: Option<StoreSetup>,
+    pub feeds: FeedPolicy,
     /// Every value of earlier [`Output::Save`]s.
     pub saved: Vec<(Vec<u8>, Vec<u8>)>,
     /// Must differ at every start.
@@ -288,4 +289,19 @@ pub struct StoreSetup {
     /// What the operator asks for. The store and its fellows agree on what applies.
     pub retention: std::time::Duration,
     pub replica: replica::Config,
+}
+
+/// Which of the topics that a node follows have a feed. The others wait for a bell.
+#[derive(Clone, Copy, Debug)]
+pub struct FeedPolicy {
+    /// A node that follows no more topics than this has a feed for each.
+    pub spare: usize,
+    /// Any other opens one for two messages within this time, and closes it after as long without any.
+    pub linger: std::time::Duration,
+}
+
+impl Default for FeedPolicy {
+    fn default() -> Self {
+        Self { spare: 64, linger: std::time::Duration::from_secs(10 * 60) }
+    }
 }

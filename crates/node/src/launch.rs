@@ -157,6 +157,7 @@ impl Launch {
             cells: config.cells,
             ledger: config.ledger,
             store,
+            feeds: <_>::default(),
             saved,
             seed: u64::from_le_bytes(files::random()),
         };

@@ -91,6 +91,7 @@ impl Founding {
                 retention: settings.retention,
                 replica: settings.replica.clone(),
             }),
+            feeds: settings.feeds,
             saved: Vec::new(),
             seed: 0,
         }

@@ -36,6 +36,7 @@ pub struct Settings {
     pub retention: Duration,
     pub largest_chapter: u64,
     pub replica: replica::Config,
+    pub feeds: mesh::FeedPolicy,
     /// Encodes and decodes every frame. Otherwise frames are only measured.
     pub encode: bool,
     /// Keeps what nodes save for their next start. A large run without restarts cannot afford to.
@@ -61,6 +62,7 @@ impl Default for Settings {
             retention: mesh::RETENTION,
             largest_chapter: u64::MAX,
             replica: replica::Config::default(),
+            feeds: mesh::FeedPolicy::default(),
             encode: true,
             keep_saves: true,
             joining: Joining::Briefed,

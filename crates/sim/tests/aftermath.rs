@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{Map, MessageId, Set, Topic};
 use mesh::{Call, Command, Notice, Reply, Start};
+use rayon::prelude::*;
 use sim::{Node, Settings, Wires, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -47,6 +48,12 @@ impl Scene {
         let rng = fastrand::Rng::with_seed(seed);
         let mut scene =
             Self { world, rng, asked, streams, sent, owed, given, interrupted, refused };
+        // These have feeds from the start, so that their upkeep is not taken for mending.
+        for number in 0..ACTIVE {
+            scene.world.send(Node((number % NODES) as u32), &topic(number), b"before");
+        }
+        scene.world.run_for(5 * SECOND);
+        scene.world.replies();
         for _ in 0..STREAMS / 20 {
             for node in scene.world.nodes().flat_map(|node| [node; 20]) {
                 let number = scene.rng.usize(..NODES * STREAMS / 3);
@@ -87,7 +94,8 @@ impl Scene {
         }
     }
 
-    /// Asks for `rate` publishes and as many pages a second. Returns how busy the core was, in percent.
+    /// Asks for `rate` publishes and as many pages a second. Returns how busy the core was, in percent,
+    /// with anything but checkpoints.
     fn offer(&mut self, seconds: u32, rate: u32) -> f64 {
         let (fleet, began) = (self.world.fleet.clone().unwrap(), self.world.now());
         fleet.begin();
@@ -101,7 +109,10 @@ impl Scene {
             self.world.command(reader, page);
             self.run(SECOND / rate);
         }
-        fleet.end(began..self.world.now())["machine_0_busy_percent"]
+        let figures = fleet.end(began..self.world.now());
+        // Links that have been used sign for that minutes later. Each such packet is acknowledged.
+        let signing = 2.0 * figures["checkpoint_packets_sent"] / figures["packets_sent"];
+        figures["machine_0_busy_percent"] * (1.0 - signing)
     }
 
     /// A minute after the `trouble` has ended, requests must be served. After four, no message may be missing.
@@ -162,8 +173,8 @@ fn all_is_as_before_six_minutes_after_a_pause_of_a_quarter_of_the_stores() {
 #[test]
 #[should_panic(expected = "it is still mending")]
 fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
-    for seed in 2..12 {
+    (2..12).into_par_iter().for_each(|seed| {
         let mut scene = Scene::new(seed);
         scene.assert_serves_after(Scene::pause_a_quarter_of_the_stores).assert_is_as_before();
-    }
+    });
 }

@@ -38,14 +38,12 @@ const PARCELS_BYTES: usize = 256;
 const BELL_BYTES: usize = 64;
 
 /// How soon a listener must watch again.
-#[expect(dead_code, reason = "no stream waits for bells yet")]
 pub fn renewal(retention: Duration) -> Duration {
     (LIFE / 2).min(retention / 4)
 }
 
 /// Whether the node `me` can count on bells for `topic`. That can end with any change of the directory.
 /// No store need have room for a stranger's link, so only a member can.
-#[expect(dead_code, reason = "no stream waits for bells yet")]
 pub fn can_ring(directory: &Directory, me: &NodeId, is_member: bool, topic: TopicId) -> bool {
     let all_can = |position| directory.all_can(directory.group(position), Abilities::BELLS);
     is_member

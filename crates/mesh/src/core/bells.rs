@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use base::{NodeId, Record, Refusal, Stamp, TopicId};
+use base::{NodeId, Record, Stamp, TopicId};
 use store::{Answer, StoreError};
 
 use super::Core;
 use crate::bells::{Action, Bells, Context};
 use crate::keeper::Caller;
 use crate::machine::LinkId;
-use crate::wire::bell::{Heed, Parcel, Ring};
+use crate::wire::bell::{Heed, Parcel};
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -28,7 +28,7 @@ impl Core {
         match action {
             Action::Send(link, parcel) => self.send(link, Frame::Bell(parcel)),
             Action::Query(ticket, query) => self.query(Caller::Bells(ticket), query),
-            Action::Rang(ring) => self.on_ring(ring),
+            Action::Rang(ring) => self.streams_on_ring(ring),
         }
         true
     }
@@ -55,8 +55,7 @@ impl Core {
         self.bells.handle_answer((self.now.instant, today), ticket, answer);
     }
 
-    /// Has the keepers of `topic` ring this node. Answered by one [`Core::on_watched`].
-    #[expect(dead_code, reason = "no stream waits for bells yet")]
+    /// Has the keepers of `topic` ring this node. Answered by one [`Core::streams_on_watched`].
     pub(super) fn watch(&mut self, topic: TopicId) {
         // A node whose clock is wrong can still subscribe.
         let ahead_ms = self.clocks.ahead_ms(self.now, &self.links).unwrap_or(0);
@@ -69,14 +68,8 @@ impl Core {
         client.watch(&mut cx, topic, record);
     }
 
-    /// Answers the last [`Ring`] of `keeper` for `topic`.
+    /// Answers the last bell of `keeper` for `topic`.
     pub(super) fn heed(&mut self, topic: TopicId, keeper: NodeId, heed: Heed) {
         self.bells.heed(topic, keeper, heed, self.client.nonce());
-    }
-
-    pub(super) fn on_watched(&mut self, _topic: TopicId, _result: Result<(), Refusal>) {}
-
-    fn on_ring(&mut self, ring: Ring) {
-        self.heed(ring.topic, ring.keeper, Heed::Stop);
     }
 }

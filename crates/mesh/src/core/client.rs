@@ -58,7 +58,7 @@ impl Core {
                 let (chapters, cx) = self.chapters();
                 chapters.handle_findings(&cx, call, &findings, is_whole)
             }
-            Action::Watched(topic, result) => self.on_watched(topic, result),
+            Action::Watched(topic, result) => self.streams_on_watched(topic, result),
             Action::Reconcile(peer) => self.gossip.reconcile(self.now.instant, peer),
         }
         true

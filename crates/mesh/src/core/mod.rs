@@ -202,7 +202,7 @@ impl Core {
             standstill: Standstill::default(),
             keys: KeyCache::default(),
             bells,
-            streams: Streams::default(),
+            streams: Streams::new(now, setup.feeds, saved.take(Shelf::Watchers)),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
                 .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
             order: Order::new(setup.seed),

@@ -30,6 +30,8 @@ pub enum Shelf {
     Strays = b'f',
     Floors = b'x',
     Lineage = b'e',
+    /// The rest of the key is a topic's id.
+    Watchers = b'w',
     /// Only release 0.4.0 wrote these, and a start removes them.
     Voided = b'v',
     Senders = b's',

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use base::{Instant, TopicId};
+use base::{Instant, Refusal, TopicId};
 use store::{Answer, StoreError};
 
 use super::Core;
+use super::saved::Shelf;
 use crate::api::{Call, Command};
 use crate::client;
 use crate::keeper::Caller;
@@ -13,17 +14,19 @@ use crate::link::Link;
 use crate::machine::LinkId;
 use crate::streams::{Action, Streams, Surroundings};
 use crate::transfer::Net;
+use crate::wire::bell::Ring;
 use crate::wire::frame::Frame;
 
 impl Core {
     fn streams(&mut self) -> (&mut Streams, Surroundings<'_>) {
-        let is_strained = self.is_strained();
+        let (is_strained, is_member) = (self.is_strained(), self.credential.is_some());
         let Self { streams, now, id, identity, links, gossip, ledger, counters, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
         let (keeper, transfer, rng) = (self.keeper.as_deref(), &mut self.transfer, &mut self.rng);
+        let (now, id) = (*now, *id);
         (
             streams,
-            Surroundings { now: *now, id: *id, identity, keeper, is_strained, net, transfer, rng },
+            Surroundings { now, id, identity, keeper, is_strained, is_member, net, transfer, rng },
         )
     }
 
@@ -41,6 +44,9 @@ impl Core {
             Action::Widen(it) => self.widen(it.reader, it.topic, it.page, it.cut),
             Action::Handover(it) => self.chapters.handle_handover(self.now.instant, *it),
             Action::Shortcut(store) => self.want_shortcut(store),
+            Action::Watch(topic) => self.watch(topic),
+            Action::SaveWatcher(topic, value) => self.save(Shelf::Watchers, &topic.0, value),
+            Action::Heed(topic, keeper, heed) => self.heed(topic, keeper, heed),
             Action::Call(contact) => self.overlay.call(self.now.instant, contact),
             Action::Cache(topic, message) => self.client.offer(self.now.instant, topic, &message),
         }
@@ -60,6 +66,16 @@ impl Core {
     pub(super) fn on_swept(&mut self, call: Call, ticket: u64, page: client::Answer) {
         let (streams, host) = &mut self.streams();
         streams.handle_page(host, call, ticket, page);
+    }
+
+    pub(super) fn streams_on_watched(&mut self, topic: TopicId, outcome: Result<(), Refusal>) {
+        let (streams, host) = &mut self.streams();
+        streams.handle_watched(host, topic, outcome);
+    }
+
+    pub(super) fn streams_on_ring(&mut self, ring: Ring) {
+        let (streams, host) = &mut self.streams();
+        streams.handle_ring(host, ring);
     }
 
     pub(super) fn streams_on_answer(&mut self, ticket: u64, answer: Result<Answer, StoreError>) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Identity, Message, NodeId, Now, Refusal, Stamp, Topic, TopicId};
+use base::{Identity, Message, NodeId, Now, Refusal, Set, Stamp, Topic, TopicId};
 use membership::{Group, View};
 use store::Query;
 
@@ -16,6 +16,7 @@ use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Cut, Reader};
 use crate::link::Family;
 use crate::machine::LinkId;
+use crate::wire::bell::Heed;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::Frame;
 use crate::wire::meeting::Contact;
@@ -34,6 +35,7 @@ pub trait Host {
     fn log(&self, topic: TopicId, view: View) -> Result<Log, Refusal>;
 
     fn peer(&self, link: LinkId) -> Option<NodeId>;
+    fn last_heard(&self, link: LinkId) -> base::Instant;
     fn family(&self, link: LinkId) -> Family;
     /// How much longer than at best a round trip on the link may now take.
     fn slowness(&self, link: LinkId) -> Duration;
@@ -63,6 +65,10 @@ pub trait Host {
     fn stores_near(&self, topic: TopicId) -> Vec<NodeId>;
     /// Whether it is one of the stores that this node's cell links to, or this node as one.
     fn is_near(&self, store: &NodeId) -> bool;
+    /// The stores that this node's cell links to.
+    fn cell_stores(&self) -> &Set<NodeId>;
+    /// Whether the topic's keepers can ring this node.
+    fn can_ring(&self, topic: TopicId) -> bool;
     /// The neighbours in the cells that this store serves.
     fn cell_mates(&self) -> Vec<LinkId>;
 
@@ -104,6 +110,12 @@ pub enum Action {
     Widen(Box<Widening>),
     /// Wants a link to this store, for streams. Answered by [`Streams::handle_shortcut`](super::Streams::handle_shortcut).
     Shortcut(NodeId),
+    /// Places a watcher. Answered by [`Streams::handle_watched`](super::Streams::handle_watched).
+    Watch(TopicId),
+    /// Saves how long a topic's watcher is good for, or forgets it.
+    SaveWatcher(TopicId, Option<Vec<u8>>),
+    /// Answers that keeper's bell.
+    Heed(TopicId, NodeId, Heed),
     /// A subscription has found that its topic has chapters, and has ended here.
     Handover(Box<Handover>),
     /// Wants this subscriber dialed until it answers.

@@ -5,6 +5,7 @@
 //! | [`feed`] | a keeper's signed reports of what it stores |
 //! | [`channel`] | the tree that carries a topic from one keeper to its subscribers |
 //! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
+//! | [`quiet`] | which followed topics have a channel, and which only wait for a bell |
 //! | [`replay`] | what has gone by lately, for streams that move here |
 //! | [`lookout`] | word that a source has died |
 //! | [`tips`] | word of new messages, past a source that keeps quiet |
@@ -22,6 +23,7 @@ mod headway;
 mod host;
 mod lookout;
 mod outbox;
+mod quiet;
 mod recent;
 mod replay;
 mod room;
@@ -31,11 +33,11 @@ mod surroundings;
 mod tests;
 mod tips;
 
-use base::{Instant, Key, Record, Stamp, TopicId};
+use base::{Instant, Key, Now, Record, Refusal, Stamp, TopicId};
 use store::{Answer, Came, StoreError};
 
 pub use self::archive::Archivist;
-use self::channel::{Channels, News};
+use self::channel::{Channels, Filled, News};
 use self::feed::Feeds;
 pub use self::follow::Handover;
 use self::follow::{Followers, Manner, Wish};
@@ -44,13 +46,15 @@ pub use self::headway::{HELD_UP, Headway};
 pub use self::host::Action;
 use self::host::{Host, Shared};
 use self::lookout::Lookout;
+use self::quiet::{Entrance, Order, Topics};
 use self::sink::Sink;
 pub use self::surroundings::Surroundings;
 use self::tips::Tips;
 use crate::api::{Call, Command};
 use crate::client;
 use crate::link::{LOCAL, Link};
-use crate::machine::LinkId;
+use crate::machine::{FeedPolicy, LinkId};
+use crate::wire::bell::{EVERY_TOPIC, Heed, Ring};
 use crate::wire::frame::{Frame, Print, Upstream};
 
 #[derive(Default)]
@@ -58,12 +62,18 @@ pub struct Streams {
     feeds: Feeds,
     channels: Channels,
     followers: Followers,
+    topics: Topics,
     lookout: Lookout,
     tips: Tips,
     shared: Shared,
 }
 
 impl Streams {
+    /// `watchers`: what [`Action::SaveWatcher`] has left.
+    pub fn new(now: Now, policy: FeedPolicy, watchers: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
+        Self { topics: Topics::new(now, policy, watchers), ..Self::default() }
+    }
+
     pub fn subscriptions(&self) -> usize {
         self.followers.len()
     }
@@ -201,7 +211,30 @@ impl Streams {
         page: client::Answer,
     ) {
         let cx = &mut self.shared.cx(host);
-        self.followers.on_page(cx, call, ticket, page);
+        self.followers.on_page(cx, (call, ticket), page, self.topics.linger());
+        self.followers.retention.into_iter().for_each(|it| self.topics.set_retention(cx.now, it));
+    }
+
+    pub fn handle_watched(
+        &mut self,
+        host: &mut dyn Host,
+        topic: TopicId,
+        outcome: Result<(), Refusal>,
+    ) {
+        let cx = &mut self.shared.cx(host);
+        self.topics.on_watched(cx, topic, outcome, self.followers.last_message(topic));
+    }
+
+    pub fn handle_ring(&mut self, host: &mut dyn Host, ring: Ring) {
+        let (cx, Ring { topic, keeper, arrivals }) = (&mut self.shared.cx(host), ring);
+        let (topics, heed) = match topic {
+            EVERY_TOPIC => (self.topics.kept_by(cx, &keeper), Heed::Armed),
+            _ => (vec![topic], self.topics.heed(topic)),
+        };
+        for topic in topics {
+            self.followers.on_bell(cx, self.followers.audience(topic), (keeper.into(), &arrivals));
+        }
+        cx.out.push(Action::Heed(topic, keeper, heed));
     }
 
     /// The directory has changed, or what this keeper has caught up on.
@@ -210,6 +243,7 @@ impl Streams {
         self.feeds.review(cx);
         self.channels.review(cx);
         self.tips.review(cx.now);
+        self.topics.review(cx);
     }
 
     /// A shortcut is up.
@@ -258,6 +292,7 @@ impl Streams {
             self.lookout.on_dead(cx, old.peer);
         }
         self.tips.on_link_down(cx.now, link);
+        self.topics.on_link_down(cx, link);
         cx.out.remove(link);
         let reserved = cx.billing.remove(link);
         // It may not know that the link has ended, and wait on it for the next message.
@@ -283,6 +318,7 @@ impl Streams {
         self.feeds.tick(cx);
         self.channels.tick(cx);
         self.followers.tick(cx);
+        self.topics.tick(cx);
         cx.billing.tick(cx.host);
         cx.out.tick(cx.now);
         cx.replay.trim(cx.now);
@@ -310,49 +346,105 @@ impl Streams {
 
     /// Passes one thing from piece to piece. Returns whether there was any.
     fn step(&mut self, host: &mut dyn Host) -> bool {
-        let cx = &mut self.shared.cx(host);
-        let mut started = None;
         if let Some(news) = self.channels.next_news() {
-            match news {
-                News::Started(start) => started = Some((start, None)),
-                News::Passed(topic, reports, parcels) => {
-                    self.followers.on_batch(cx, topic, reports, &parcels)
-                }
-                News::Failed(topic, reason) => self.followers.on_failure(cx, topic, reason),
-            }
+            self.on_news(host, news);
+        } else if let Some(order) = self.topics.orders.pop_front() {
+            self.obey(host, order);
         } else if let Some(wish) = self.followers.wishes.pop_front() {
-            match wish {
-                Wish::Follow(topic, call) => {
-                    match self.channels.follow(cx, topic, self.followers.position(call)) {
-                        Ok(start) => started = start.map(|start| (start, Some(call))),
-                        Err(reason) => self.followers.end(cx, call, reason),
-                    }
-                }
-                Wish::Unfollow(topic) => {
-                    self.tips.follow(cx, topic, None);
-                    self.channels.unfollow(cx, topic)
-                }
-                Wish::Hurry(topic) => self.channels.hurry(topic),
-                Wish::Doubt(topic) => self.channels.doubt(cx, topic),
-                Wish::Probe(topic) => self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE),
-            }
+            self.grant(host, wish);
         } else if let Some(latest) = self.tips.news.pop_front() {
+            let cx = &mut self.shared.cx(host);
             match latest.arrivals.is_empty() {
                 true => self.channels.probe(cx, latest.topic, channel::PROBE_PAUSE),
                 false => self.followers.on_tip(cx, &latest),
             }
         } else {
+            let cx = &mut self.shared.cx(host);
             return self.feeds.step(cx)
                 || self.channels.step(cx)
                 || self.tips.step(cx)
-                || self.followers.step(cx, |topic| self.channels.keepers(topic));
-        }
-        if let Some(((start, parcels), only)) = started {
-            let supply = self.channels.supply(cx, start.topic);
-            self.tips.follow(cx, start.topic, supply);
-            let source = supply.map_or(LOCAL, |it| it.source);
-            self.followers.on_start(cx, (&start, &parcels), source, only);
+                || self.followers.step(cx, |topic| self.channels.keepers(topic))
+                || self.topics.step(cx, |topic| self.followers.last_message(topic));
         }
         true
+    }
+
+    fn on_news(&mut self, host: &mut dyn Host, news: News) {
+        let cx = &mut self.shared.cx(host);
+        match news {
+            News::Started(start) => self.on_start(host, start, None),
+            News::Passed(topic, reports, parcels) => {
+                self.followers.on_batch(cx, topic, reports, &parcels)
+            }
+            News::Failed(topic, reason) if self.topics.on_failure(topic) => {
+                self.followers.on_failure(cx, topic, reason)
+            }
+            News::Failed(..) => {}
+        }
+    }
+
+    fn obey(&mut self, host: &mut dyn Host, order: Order) {
+        let cx = &mut self.shared.cx(host);
+        match order {
+            Order::OpenFeed(topic) => self.open_feed(host, topic, None),
+            Order::CloseFeed(topic) => self.close_feed(host, topic),
+            Order::Read { topic, is_new } => {
+                self.followers.read(cx, self.followers.audience(topic), !is_new)
+            }
+            Order::Deafen(topic, cause) => {
+                self.followers.deafen(cx, self.followers.audience(topic), cause)
+            }
+        }
+    }
+
+    fn grant(&mut self, host: &mut dyn Host, wish: Wish) {
+        let cx = &mut self.shared.cx(host);
+        match wish {
+            Wish::Follow(topic, call) => match self.topics.follow(cx, topic) {
+                Entrance::Feed => self.open_feed(host, topic, Some(call)),
+                Entrance::Read => self.followers.read(cx, vec![call], true),
+                Entrance::Wait => {}
+            },
+            Wish::Unfollow(topic) => {
+                self.topics.unfollow(topic);
+                self.close_feed(host, topic)
+            }
+            Wish::Hurry(topic) => self.channels.hurry(topic),
+            Wish::Doubt(topic) => self.channels.doubt(cx, topic),
+            Wish::Probe(topic) => self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE),
+            Wish::Wake(topic, wake) => self.topics.on_wake(cx, topic, wake),
+            Wish::Feed(topic) => self.topics.feed(cx, topic),
+            Wish::Absent(absence) => self.topics.on_absence(cx, absence),
+        }
+    }
+
+    /// Has a topic's followers, or `only` one, join its channel.
+    fn open_feed(&mut self, host: &mut dyn Host, topic: TopicId, only: Option<Call>) {
+        let cx = &mut self.shared.cx(host);
+        let calls = only.map_or_else(|| self.followers.audience(topic), |call| vec![call]);
+        let Some(&first) = calls.first() else { return };
+        match self.channels.follow(cx, topic, self.followers.position(first)) {
+            Ok(Some(start)) => self.on_start(host, start, only),
+            Err(reason) if self.topics.on_failure(topic) => {
+                calls.into_iter().for_each(|call| self.followers.end(cx, call, reason))
+            }
+            _ => {}
+        }
+    }
+
+    fn close_feed(&mut self, host: &mut dyn Host, topic: TopicId) {
+        let cx = &mut self.shared.cx(host);
+        self.tips.follow(cx, topic, None);
+        self.channels.unfollow(cx, topic)
+    }
+
+    fn on_start(&mut self, host: &mut dyn Host, (start, parcels): Filled, only: Option<Call>) {
+        let cx = &mut self.shared.cx(host);
+        let last = start.reports.iter().filter_map(|it| Some(it.arrivals.last()?.0)).max();
+        self.topics.on_start(cx, start.topic, last.map(|arrived| start.clock - arrived));
+        let supply = self.channels.supply(cx, start.topic);
+        self.tips.follow(cx, start.topic, supply);
+        let source = supply.map_or(LOCAL, |it| it.source);
+        self.followers.on_start(cx, (&start, &parcels), source, only);
     }
 }

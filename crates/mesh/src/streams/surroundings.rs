@@ -26,6 +26,7 @@ pub struct Surroundings<'a> {
     pub identity: &'a Identity,
     pub keeper: Option<&'a Keeper>,
     pub is_strained: bool,
+    pub is_member: bool,
     pub net: Net<'a>,
     pub transfer: &'a mut Transfer,
     pub rng: &'a mut fastrand::Rng,
@@ -68,6 +69,10 @@ impl Host for Surroundings<'_> {
 
     fn peer(&self, link: LinkId) -> Option<NodeId> {
         Some(self.net.links.get(link)?.peer)
+    }
+
+    fn last_heard(&self, link: LinkId) -> base::Instant {
+        self.net.links.get(link).map(|it| it.last_heard).unwrap_or_default()
     }
 
     fn family(&self, link: LinkId) -> Family {
@@ -145,6 +150,16 @@ impl Host for Surroundings<'_> {
 
     fn is_near(&self, store: &NodeId) -> bool {
         self.net.links.keepers().contains(store) || self.keeper.is_some() && *store == self.id
+    }
+
+    fn cell_stores(&self) -> &Set<NodeId> {
+        self.net.links.keepers()
+    }
+
+    fn can_ring(&self, topic: TopicId) -> bool {
+        // A smaller group has cursors that only a read can vet when it grows.
+        self.group(topic).keepers.len() == base::GROUP
+            && crate::bells::can_ring(self.net.directory, &self.id, self.is_member, topic)
     }
 
     fn cell_mates(&self) -> Vec<LinkId> {

@@ -2,7 +2,7 @@
 
 mod newcomers;
 mod notes;
-mod quiet;
+pub mod quiet;
 mod retries;
 mod sleep;
 mod start;

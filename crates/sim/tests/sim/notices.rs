@@ -25,7 +25,7 @@ fn a_listener_at_its_hard_limit_is_told_within_500_messages() {
 
 /// It is throttled first, and meets its limit while it reads what it has missed.
 #[test]
-fn a_listener_to_a_busy_topic_is_told_within_500_messages_of_its_last() {
+pub fn a_listener_to_a_busy_topic_is_told_within_500_messages_of_its_last() {
     for (seed, stores) in (0..8).zip([3, 5].into_iter().cycle()) {
         let ledger = ledger::Config { gift: 0, opening_limit: 2000, ..ledger::Config::default() };
         let mut world = World::running(Settings { ledger, ..lossy(seed, stores, 1) });
@@ -43,7 +43,7 @@ fn a_listener_to_a_busy_topic_is_told_within_500_messages_of_its_last() {
 }
 
 #[test]
-fn a_stream_says_when_its_node_is_cut_off_and_when_it_is_live_again() {
+pub fn a_stream_says_when_its_node_is_cut_off_and_when_it_is_live_again() {
     let mut world = World::running(lossy(2, 5, 2));
     let [reader, writer] = world.relays().try_into().unwrap();
     let stream = world.subscribe(reader, &topic(0), None).unwrap();

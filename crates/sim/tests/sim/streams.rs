@@ -8,9 +8,11 @@ pub mod joiners;
 mod lateness;
 mod order;
 mod paths;
+mod quiet;
 mod retries;
 mod spoilers;
 mod stragglers;
+mod unfed;
 
 use std::sync::{Arc, Mutex};
 

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
-use self::branch::{Branch, Filled};
+use self::branch::Branch;
+pub use self::branch::Filled;
 pub use self::crowd::keepers_in_turn;
 use self::root::Root;
 use self::search::{Agenda, Search};

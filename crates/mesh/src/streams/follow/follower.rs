@@ -48,13 +48,17 @@ pub struct Follower {
     pub watch: Watch,
     /// The one of its timers that counts.
     pub timer: Instant,
-    may_repeat: bool,
+    pub may_repeat: bool,
     /// When the user subscribed.
     asked: Instant,
     /// The user has been told that it is subscribed.
-    is_answered: bool,
+    pub is_answered: bool,
     /// Why its channel is down, and since when.
     pub outage: Option<(Refusal, Instant)>,
+    /// It has no feed, and reads when a bell rings.
+    pub is_quiet: bool,
+    /// Why none may reach it.
+    pub deafness: Option<Refusal>,
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
     /// Where its channel's messages come from.
@@ -65,10 +69,10 @@ pub struct Follower {
     checked: Instant,
     /// When the user last got a cursor, and a message.
     moved: Instant,
-    fed: Option<Instant>,
-    suspicion: Option<Box<Suspicion>>,
+    pub fed: Option<Instant>,
+    pub suspicion: Option<Box<Suspicion>>,
     /// Until then it counts as [caught up](crate::Command::CatchUp), having just heard from the keepers.
-    current_until: Instant,
+    pub current_until: Instant,
     /// By when it must say that it is, or else [`Instant::MAX`].
     awaited: Instant,
 }
@@ -84,6 +88,11 @@ pub enum Stage {
     /// For its channel to start. With a `gap` it has a cursor that is not at history's end.
     Waiting {
         gap: bool,
+    },
+    /// With no feed and no cursor, it reads the latest page. Once it `is_rung`, that may be too early.
+    Opening {
+        ticket: Option<u64>,
+        is_rung: bool,
     },
     Sweeping(Box<Sweep>),
     Live,
@@ -116,6 +125,8 @@ impl Follower {
             asked: cx.now,
             is_answered,
             outage,
+            is_quiet: false,
+            deafness: None,
             told,
             source: LOCAL,
             began,
@@ -150,7 +161,9 @@ impl Follower {
     /// Whether it has asked for the page with this ticket.
     pub fn awaits(&self, ticket: u64) -> bool {
         match &self.stage {
-            Stage::Backlog { ticket: asked, .. } => *asked == Some(ticket),
+            Stage::Backlog { ticket: asked, .. } | Stage::Opening { ticket: asked, .. } => {
+                *asked == Some(ticket)
+            }
             Stage::Sweeping(sweep) => sweep.turn == Turn::Reading(ticket),
             _ => false,
         }
@@ -169,6 +182,10 @@ impl Follower {
         retention: Option<Duration>,
     ) {
         self.source = source;
+        let was_quiet = std::mem::take(&mut self.is_quiet);
+        if matches!(self.stage, Stage::Opening { .. }) {
+            self.stage = Stage::Waiting { gap: false };
+        }
         // A check may be waiting for the very keeper whose death has moved the channel.
         let was_checking = self.drop_check();
         let begin = || {
@@ -200,14 +217,16 @@ impl Follower {
             must_read |= self.suspect(Lack { print: Some(print), arrived, due, is_certain: true });
         }
         let gap = gap.or(must_read.then_some((Cause::Move, true)));
-        if matches!(self.stage, Stage::Waiting { .. }) {
+        if was_quiet || matches!(self.stage, Stage::Waiting { .. }) {
             self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
+        }
+        if matches!(self.stage, Stage::Waiting { .. }) {
             self.stage = Stage::Live;
             let age = start.reports.iter().map(|report| start.clock - report.to).min();
             self.current_until = cx.now + CURRENT.saturating_sub(age.unwrap_or(CURRENT));
         }
         self.answer(cx, cursor);
-        self.watch.on_start();
+        self.watch.on_start(cx.now);
         self.watch.on_live(cx.now);
         match gap {
             Some((cause, urgent)) => self.sweep(cx.now, queue, cause, urgent),
@@ -227,7 +246,7 @@ impl Follower {
         {
             self.drop_check();
         }
-        let Some(tally) = &mut self.tally else { return Ok(()) };
+        let Some(tally) = self.tally.as_mut().filter(|_| !self.is_quiet) else { return Ok(()) };
         self.watch.on_batch(batch);
         let batch = &*tally.screen(batch);
         if matches!(self.stage, Stage::Live) {
@@ -264,6 +283,10 @@ impl Follower {
             sweep.prolong();
             queue.awaited.push_back(self.call);
         }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.awaited < Instant::MAX
     }
 
     fn end_wait(&mut self, cx: &mut Cx, outcome: Outcome) {
@@ -311,12 +334,12 @@ impl Follower {
 
     /// By when the user must have an answer.
     fn deadline(&self) -> Instant {
-        let is_owed = !self.is_answered && matches!(self.stage, Stage::Waiting { .. });
+        let is_owed = !self.is_answered && !matches!(self.stage, Stage::Backlog { .. });
         if is_owed { self.asked + DEADLINE } else { Instant::MAX }
     }
 
     pub fn on_timer(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
-        let cause = self.outage.map(|it| it.0).or(self.told);
+        let cause = self.hindrance().or(self.told);
         if self.deadline() <= cx.now {
             // Keepers that are out of reach fail a channel sooner than this. Under strain, so do slow ones.
             let is_silence = |it: &Refusal| matches!(it, Refusal::Unreachable | Refusal::Relinking);
@@ -416,11 +439,16 @@ impl Follower {
         queue: &mut Queue,
         page: Result<(Page, Option<Cut>), Refusal>,
     ) -> Outcome {
+        if let Some(cursor) = self.cursor().filter(|_| !self.is_answered).cloned() {
+            self.answer(cx, cursor);
+            self.tell(cx, page.as_ref().err().copied());
+        }
         let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) else {
             return Ok(());
         };
         let cause = sweep.cause;
-        let is_behind = cause == Cause::Absence || sweep.large;
+        // Without a feed, no report has shown that nothing came meanwhile.
+        let is_behind = cause == Cause::Absence || sweep.large || self.is_quiet;
         // History can repeat what is long forgotten, which is no reason to end a sound stream. But
         // the first whole page after unsure ones may bring what a liar hid.
         let is_clear = |page: &Page| {
@@ -450,6 +478,7 @@ impl Follower {
         };
         let mut unheard = page.messages.iter().filter(|it| !tally.given.has(it.key));
         if matches!(cause, Cause::Skip | Cause::Check)
+            && !self.is_quiet
             && let Some(print) = unheard.next().map(|it| Print::of(it.key))
             && !sweep.holds(print)
         {
@@ -576,12 +605,18 @@ impl Follower {
     fn go_live(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
         if let (Stage::Sweeping(sweep), Some(tally)) =
             (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
-            && sweep.finish(cx.now, tally)
         {
-            self.sweep(cx.now, queue, Cause::Skip, true);
+            let is_rung = self.is_quiet && !sweep.owed.is_met_by(tally);
+            let is_short = sweep.finish(cx.now, tally);
+            if self.is_quiet {
+                tally.forget_covered();
+            }
+            if is_short || is_rung {
+                self.sweep(cx.now, queue, if is_short { Cause::Skip } else { Cause::Bell }, true);
+            }
         }
         self.watch.on_live(cx.now);
-        self.tell(cx, self.outage.map(|(reason, _)| reason));
+        self.tell(cx, self.hindrance());
         self.give(cx)
     }
 
@@ -596,7 +631,12 @@ impl Follower {
         outcome
     }
 
-    fn answer(&mut self, cx: &mut Cx, cursor: Cursor) {
+    /// What holds it up, besides its own reading.
+    pub fn hindrance(&self) -> Option<Refusal> {
+        self.outage.map(|(reason, _)| reason).or(self.deafness)
+    }
+
+    pub fn answer(&mut self, cx: &mut Cx, cursor: Cursor) {
         if !std::mem::replace(&mut self.is_answered, true) {
             cx.out.reply(self.call, Reply::Subscribed(Ok(Box::new(cursor))));
         }
@@ -607,8 +647,8 @@ impl Follower {
     }
 
     /// Tells the user of an interruption, or that there is none, if that is news.
-    fn tell(&mut self, cx: &mut Cx, interruption: Option<Refusal>) {
-        if std::mem::replace(&mut self.told, interruption) != interruption {
+    pub fn tell(&mut self, cx: &mut Cx, interruption: Option<Refusal>) {
+        if self.is_answered && std::mem::replace(&mut self.told, interruption) != interruption {
             let notice = interruption.map_or(Notice::Live, Notice::Interrupted);
             cx.out.reply(self.call, Reply::Notice(notice));
         }

@@ -2,6 +2,7 @@
 
 mod follower;
 mod handover;
+mod rung;
 mod suspicion;
 mod sweep;
 mod tally;
@@ -21,6 +22,7 @@ use self::watch::{Verdict, Watch, usual_interval};
 use super::Archivist;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
+use super::quiet::Wake;
 use crate::api::{self, Call, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Memory, Outset, Reader};
 use crate::machine::LinkId;
@@ -56,6 +58,11 @@ pub enum Wish {
     Doubt(TopicId),
     Hurry(TopicId),
     Probe(TopicId),
+    /// One without a feed has read a page, or needs a feed.
+    Wake(TopicId, Wake),
+    Feed(TopicId),
+    /// The node has stood still for so long.
+    Absent(Duration),
 }
 
 #[derive(Default)]
@@ -130,13 +137,15 @@ impl Followers {
     /// Where one stands that has read its backlog.
     pub fn position(&self, call: Call) -> Option<Box<Position>> {
         let follower = self.all.get(&call)?;
-        let is_at_end = matches!(follower.stage, Stage::Waiting { gap: false });
+        let is_at_end = matches!(follower.stage, Stage::Waiting { gap: false })
+            || follower.is_quiet && matches!(follower.stage, Stage::Live);
         follower.tally.as_ref().filter(|_| is_at_end).map(|tally| tally.position())
     }
 
     pub fn add(&mut self, cx: &mut Cx, call: Call, topic: Topic, manner: Manner) {
         self.remove(call);
-        let wait = usual_interval(self.all.len() + 1).mul_f32(0.5 + cx.host.rng().f32() / 2.0);
+        let usual = usual_interval(self.all.len() + 1, false);
+        let wait = usual.mul_f32(0.5 + cx.host.rng().f32() / 2.0);
         let (id, is_paced) = (topic.id(), matches!(manner, Manner::Paced(_)));
         let mut watch = Watch::default();
         watch.due = cx.now + wait;
@@ -268,13 +277,14 @@ impl Followers {
     }
 
     pub fn wake(&mut self, cx: &mut Cx) {
-        let usual = usual_interval(self.all.len());
+        let usual = [false, true].map(|is_quiet| self.usual_interval(is_quiet));
         while let Some((at, call)) = self.timers.pop_due(cx.now) {
             let Some(follower) = self.all.get_mut(&call).filter(|it| it.timer == at) else {
                 continue;
             };
             follower.timer = Instant::MAX;
             if follower.watch.due <= cx.now {
+                let usual = usual[usize::from(follower.is_quiet)];
                 if follower.check(cx, &mut self.queue, usual, self.retention) == Verdict::Withheld {
                     cx.budgets.busy_checks.earn(cx.now, 1.0);
                     self.wishes.push_back(Wish::Doubt(follower.topic.id()));
@@ -306,6 +316,12 @@ impl Followers {
         let has_turn = has_room && (!is_quiet || cx.budgets.sweeps.has_turn(waiting.len()));
         let Some(call) = waiting.pop_front_if(|_| has_turn) else { return false };
         if let Some(follower) = self.all.get_mut(&call)
+            && let Stage::Opening { ticket: ticket @ None, .. } = &mut follower.stage
+        {
+            self.tickets += 1;
+            self.reading.insert(*ticket.insert(self.tickets), 1);
+            read(cx, follower, self.tickets, Way::Latest);
+        } else if let Some(follower) = self.all.get_mut(&call)
             && let (Stage::Sweeping(sweep), Some(tally)) =
                 (&mut follower.stage, &mut follower.tally)
             && matches!(sweep.turn, Turn::Queued { .. })
@@ -317,9 +333,8 @@ impl Followers {
             }
             sweep.turn = Turn::Parked;
             // It does not wait for a source to start, since one that withholds may never do so.
-            if let Some(keepers) =
-                keepers(follower.topic.id()).filter(|_| follower.outage.is_none())
-            {
+            let keepers = keepers(follower.topic.id()).filter(|_| !follower.is_quiet);
+            if follower.outage.is_none() && (keepers.is_some() || follower.is_quiet) {
                 self.queue.strained.take(cx.now, STRAINED_SWEEPS, (!sweep.large).into());
                 if is_quiet {
                     cx.budgets.sweeps.take_turn();
@@ -334,7 +349,14 @@ impl Followers {
         true
     }
 
-    pub fn on_page(&mut self, cx: &mut Cx, call: Call, ticket: u64, page: Answer) {
+    /// A message that was sent within `linger` shows that its topic is not quiet.
+    pub fn on_page(
+        &mut self,
+        cx: &mut Cx,
+        (call, ticket): (Call, u64),
+        page: Answer,
+        linger: Duration,
+    ) {
         let is_for_sweep = self.reading.swap_remove(&ticket).is_some();
         if is_for_sweep && page.is_err() {
             cx.budgets.sweeps.on_failure(1.0);
@@ -350,6 +372,7 @@ impl Followers {
             (Some(it), Ok((page, _))) if page.signs.has_chapters && !it.topic.is_part() => {
                 self.hand_over(cx, call)
             }
+            (Some(it), page) if it.is_quiet => self.on_quiet_page(cx, call, page, linger),
             (Some(_), page) if is_for_sweep => {
                 self.update(cx, call, |cx, follower, queue| follower.on_swept(cx, queue, page))
             }
@@ -402,8 +425,10 @@ impl Followers {
     fn notice_absence(&mut self, cx: &Cx) {
         let now = cx.host.now();
         let last = self.awake.replace(now).unwrap_or(now);
-        if (now.instant - last.instant).max(now.wall - last.wall) > LONG_ABSENCE {
-            for follower in self.all.values_mut() {
+        let absence = (now.instant - last.instant).max(now.wall - last.wall);
+        if absence > LONG_ABSENCE {
+            self.wishes.push_back(Wish::Absent(absence));
+            for follower in self.all.values_mut().filter(|it| !it.is_quiet) {
                 follower.sweep(cx.now, &mut self.queue, Cause::Absence, false);
                 follower.set_timer(&mut self.timers);
             }
@@ -431,8 +456,17 @@ impl Followers {
         self.wishes.push_back(Wish::Follow(topic, call));
     }
 
-    fn audience(&self, topic: TopicId) -> Vec<Call> {
+    pub fn audience(&self, topic: TopicId) -> Vec<Call> {
         self.audiences.get(&topic).cloned().unwrap_or_default()
+    }
+
+    /// When one of a topic's followers was last given a message.
+    pub fn last_message(&self, topic: TopicId) -> Option<Instant> {
+        self.audiences.get(&topic)?.iter().filter_map(|call| self.all[call].fed).max()
+    }
+
+    fn usual_interval(&self, is_quiet: bool) -> Duration {
+        usual_interval(self.all.len(), is_quiet)
     }
 
     /// Lets a follower act, keeps the totals and its timer right, and ends it if it must.
@@ -455,21 +489,24 @@ impl Followers {
 
 fn read(cx: &mut Cx, follower: &Follower, ticket: u64, way: Way) {
     let (call, topic) = (follower.call, follower.topic.clone());
-    let after = follower.cursor().expect("only one with a cursor reads").clone();
+    let after = || follower.cursor().expect("only one with a cursor reads on").clone();
+    let user = Reader::User { call, partial: false, ticket: Some(ticket), due: None };
     let sweep = |large| Reader::Sweep { call, sweep: ticket, large };
     let (reader, limit, max_bytes, keepers) = match way {
-        Way::Any { limit, max_bytes } => {
-            let reader = Reader::User { call, partial: false, ticket: Some(ticket), due: None };
-            (reader, limit, max_bytes, Marks::default())
+        Way::Any { limit, max_bytes } => (user, limit, max_bytes, Marks::default()),
+        Way::Latest => {
+            let (extent, keepers) = ((api::Start::Latest, 1, usize::MAX), Marks::default());
+            let reading = Reading { reader: user, topic, extent, keepers };
+            return cx.out.push(Action::Read(Box::new(reading)));
         }
         Way::From { keepers, large } => {
             (sweep(large), if large { MAX_WIDE_PAGE } else { MAX_PAGE }, usize::MAX, keepers)
         }
         Way::Wide(cut) => {
-            let (reader, page) = (sweep(true), Page::empty(after));
+            let (reader, page) = (sweep(true), Page::empty(after()));
             return cx.out.push(Action::Widen(Box::new(Widening { reader, topic, page, cut })));
         }
     };
-    let extent = (api::Start::After(after), limit, max_bytes);
+    let extent = (api::Start::After(after()), limit, max_bytes);
     cx.out.push(Action::Read(Box::new(Reading { reader, topic, extent, keepers })));
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{Backoff, Instant, Key, Message, Now, Refusal};
 
+use super::rung::Owed;
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
 use crate::client::Cut;
@@ -14,6 +15,8 @@ use crate::wire::frame::{Print, Report};
 /// The weight of the live messages that one sweep holds back. Beyond it, it starts again.
 const MAX_HELD: usize = 16 << 20;
 const THROTTLED_PAGE: usize = 50;
+/// A quiet topic has little to read, and a node may read a thousand at once, on its credit.
+const QUIET_PAGE: usize = 16;
 /// The pause after a read in vain doubles within these bounds.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
 
@@ -25,6 +28,8 @@ pub enum Cause {
     Move,
     /// A source has skipped something.
     Skip,
+    /// A keeper has rung.
+    Bell,
     /// Nothing is known to be missing, so it may fail.
     #[default]
     Check,
@@ -47,6 +52,8 @@ pub enum Turn {
 pub enum Way {
     /// From any read quorum.
     Any { limit: usize, max_bytes: usize },
+    /// The latest, for one without a cursor.
+    Latest,
     /// From the keepers that have these marks. Most gaps are small, so only a `large` one reads much.
     From { keepers: Marks, large: bool },
     /// On along the cursor's lap, in many stretches at once.
@@ -66,6 +73,7 @@ pub struct Sweep {
     pub listed: Vec<Report>,
     /// The messages that it is reading for, on a tip.
     pub sought: Vec<Print>,
+    pub owed: Owed,
     /// Where a check began, to go on from if it is given up.
     pub before: Option<Cursor>,
     pub large: bool,
@@ -128,8 +136,13 @@ impl Sweep {
         }
     }
 
-    /// How to read the next page. Best are the `keepers` whose reports it must join up with.
-    pub fn way(&mut self, tally: &mut Tally, keepers: Marks) -> Way {
+    /// How to read the next page. Best are the `keepers` whose reports it must join up with, if it has a feed.
+    pub fn way(&mut self, tally: &mut Tally, keepers: Option<Marks>) -> Way {
+        let (is_quiet, keepers) = (keepers.is_none(), keepers.unwrap_or_default());
+        // A lap that is under way may have marks from before a bell.
+        if self.is_stale && tally.cursor.lap.is_none() {
+            self.owed = Owed::default();
+        }
         if std::mem::take(&mut self.is_stale) {
             tally.expect(&keepers);
         }
@@ -140,6 +153,7 @@ impl Sweep {
             _ if has_failed || !is_checked || self.is_throttled => Way::Any {
                 limit: match self.large {
                     true => MAX_WIDE_PAGE,
+                    false if is_quiet => QUIET_PAGE,
                     false if self.is_throttled => THROTTLED_PAGE,
                     false => MAX_PAGE,
                 },

@@ -88,12 +88,17 @@ impl Tally {
     pub fn begin(start: &Start, salt: u32, may_repeat: bool) -> Self {
         let marks: Marks = start.reports.iter().map(|report| (report.keeper, report.to)).collect();
         let cursor = Cursor::new(start.topic, start.through, marks);
-        let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, salt, may_repeat);
+        let mut tally = Self::begin_at(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
         tally.had.add_passed(start, REARRIVAL - IN_FLIGHT);
         tally.cursor.lone = tally.had.lone;
-        (tally.outset, tally.has_first_keepers) = (Some(Outset::at(&tally.cursor).into()), true);
         tally
+    }
+
+    /// The same for what comes after the end of history, where `cursor` is.
+    pub fn begin_at(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
+        let outset = Some(Outset::at(&cursor).into());
+        Self { outset, has_first_keepers: true, ..Self::resume(cursor, salt, may_repeat) }
     }
 
     /// The stream lacks nothing now, at `clock` by its source's word. That counts only as far as our
@@ -237,6 +242,17 @@ impl Tally {
         self.given.judge(message) == Novelty::Unsure
     }
 
+    /// Whether it has read a keeper past this arrival, or has had that try of the message from another.
+    pub fn has_read(&self, (keeper, arrived, print): (Name, Stamp, Option<Print>)) -> bool {
+        self.cursor.marks.get(keeper) >= Some(arrived)
+            || print.is_some_and(|print| !self.had.is_news((arrived, print)))
+    }
+
+    /// Forgets what no keeper can list again.
+    pub fn forget_covered(&mut self) {
+        self.had.forget(self.cursor.marks.covered());
+    }
+
     /// History has been read long after the last message, so no report can list one as news.
     pub fn forget_recent(&mut self) {
         self.had.clear();
@@ -310,7 +326,7 @@ impl Tally {
             self.joining.retain(|it| self.cursor.marks.get(it.0) < Some(it.2));
             self.joining.shrink_to_fit();
         }
-        self.had.forget(self.cursor.marks.covered());
+        self.forget_covered();
         Ok(())
     }
 

@@ -15,6 +15,8 @@ use crate::wire::frame::Print;
 /// A node's followers take turns, one in this time, but none waits longer than the slowest.
 const CHECK_SPACING: Duration = Duration::from_secs(60);
 const SLOWEST_CHECK: Duration = Duration::from_secs(20 * 60);
+/// The same without a feed, where only a lost watcher can hide a message.
+const SLOWEST_QUIET_CHECK: Duration = Duration::from_secs(6 * 3600);
 pub const QUICKEST_CHECK: Duration = Duration::from_secs(1);
 /// The first check after a read of too few keepers to be sure.
 const UNSURE_CHECK: Duration = Duration::from_secs(4);
@@ -46,8 +48,9 @@ pub enum Verdict {
     Withheld,
 }
 
-pub fn usual_interval(followers: usize) -> Duration {
-    CHECK_SPACING.saturating_mul(followers as u32).min(SLOWEST_CHECK)
+pub fn usual_interval(followers: usize, is_quiet: bool) -> Duration {
+    let slowest = if is_quiet { SLOWEST_QUIET_CHECK } else { SLOWEST_CHECK };
+    CHECK_SPACING.saturating_mul(followers as u32).min(slowest)
 }
 
 /// Between the checks that keep a cursor from expiring. They are not as frequent as for a doubt.
@@ -56,8 +59,14 @@ pub fn longest_interval(retention: Duration) -> Duration {
 }
 
 impl Watch {
-    pub fn on_start(&mut self) {
+    pub fn on_start(&mut self, now: Instant) {
         (self.awaited, self.unwitnessed) = (None, None);
+        self.due = self.due.min(now + SLOWEST_CHECK);
+    }
+
+    /// It has no source to doubt from now on.
+    pub fn on_quiet(&mut self, due: Instant) {
+        *self = Self { due, is_unsure: self.is_unsure, ..Self::default() };
     }
 
     pub fn on_batch(&mut self, batch: &Opened) {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use base::{
-    Draft, GROUP, Identity, Instant, Key, NodeId, Now, Record, Refusal, Stamp, Topic, TopicId,
+    Draft, GROUP, Identity, Instant, Key, NodeId, Now, Record, Refusal, Set, Stamp, Topic, TopicId,
 };
 use membership::mint::{self, Mint};
 use membership::{Group, View};
@@ -244,6 +244,10 @@ impl Host for Node {
         self.ids.get((link.0 as usize).checked_sub(1)?).copied()
     }
 
+    fn last_heard(&self, _: LinkId) -> Instant {
+        self.now.instant
+    }
+
     fn family(&self, _: LinkId) -> Family {
         None
     }
@@ -304,6 +308,14 @@ impl Host for Node {
 
     fn is_near(&self, store: &NodeId) -> bool {
         self.group.keepers.contains(store)
+    }
+
+    fn cell_stores(&self) -> &Set<NodeId> {
+        unreachable!("no topic is watched")
+    }
+
+    fn can_ring(&self, _: TopicId) -> bool {
+        false
     }
 
     fn cell_mates(&self) -> Vec<LinkId> {

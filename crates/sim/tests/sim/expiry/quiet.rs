@@ -33,14 +33,14 @@ fn expired_after(world: &mut World, seconds: u32) -> usize {
 }
 
 #[test]
-fn quiet_streams_keep_their_cursors_fresh_though_a_check_falls_into_a_short_outage() {
+pub fn quiet_streams_keep_their_cursors_fresh_though_a_check_falls_into_a_short_outage() {
     let expired =
         [7, 9, 11, 13].map(|cut| expired_after(&mut with_retention(1, 5, 40 * SECOND), cut));
     assert_eq!(expired, [0; 4]);
 }
 
 #[test]
-fn quiet_streams_keep_their_cursors_fresh_once_the_retention_has_become_shorter() {
+pub fn quiet_streams_keep_their_cursors_fresh_once_the_retention_has_become_shorter() {
     let mut world = with_retention(1, 5, mesh::RETENTION);
     let earlier = world.subscribe(world.relays()[0], &topic(1), None).unwrap();
     world.run_for(70 * SECOND);
@@ -70,7 +70,7 @@ fn restart_two_keepers(world: &mut World, seconds: u32) {
 
 /// A stream that has read too few keepers checks more often for a while, and all such share a budget.
 #[test]
-fn many_quiet_streams_hear_of_no_expiry_a_retention_after_two_keepers_were_down() {
+pub fn many_quiet_streams_hear_of_no_expiry_a_retention_after_two_keepers_were_down() {
     let mut world = with_retention(1, 5, 60 * SECOND);
     let reader = world.relays()[0];
     (0..300).for_each(|number| _ = world.subscribe(reader, &topic(number), None).unwrap());
@@ -87,7 +87,7 @@ fn many_quiet_streams_hear_of_no_expiry_a_retention_after_two_keepers_were_down(
 
 /// Its last read of enough keepers is a retention old, and from within 13 s of the message.
 #[test]
-fn a_stream_hears_of_no_expiry_after_an_outage_and_a_pause_that_together_last_a_retention() {
+pub fn a_stream_hears_of_no_expiry_after_an_outage_and_a_pause_that_together_last_a_retention() {
     let mut world = with_retention(1, 5, 60 * SECOND);
     let reader = world.relays()[0];
     world.subscribe(reader, &topic(0), None).unwrap();

@@ -35,19 +35,19 @@ fn gives_only_new_messages(ahead_ms: i64, choose: fn(Vec<Node>, Vec<Node>) -> Ve
 }
 
 #[test]
-fn a_fresh_stream_gives_nothing_old_though_a_keepers_clock_is_slow() {
+pub fn a_fresh_stream_gives_nothing_old_though_a_keepers_clock_is_slow() {
     for ahead_ms in [-60_000, -40 * DAY_MS] {
         gives_only_new_messages(ahead_ms, |stores, _| stores[..1].into());
     }
 }
 
 #[test]
-fn a_fresh_stream_gives_nothing_old_though_the_writers_clock_is_fast() {
+pub fn a_fresh_stream_gives_nothing_old_though_the_writers_clock_is_fast() {
     gives_only_new_messages(120_000, |_, relays| relays[..1].into());
 }
 
 #[test]
-fn a_fresh_stream_gives_nothing_old_though_the_readers_own_clock_is_slow() {
+pub fn a_fresh_stream_gives_nothing_old_though_the_readers_own_clock_is_slow() {
     gives_only_new_messages(-40 * DAY_MS, |_, relays| relays[1..4].into());
 }
 
@@ -94,7 +94,7 @@ fn assert_nothing_old_after_a_homes_outage(fault: fn(&mut World, Node), begins_s
 }
 
 #[test]
-fn a_fresh_stream_does_not_give_what_a_restarted_home_copies_of_its_outage() {
+pub fn a_fresh_stream_does_not_give_what_a_restarted_home_copies_of_its_outage() {
     for fault in [World::kill, World::stop, World::power_cut] {
         assert_nothing_old_after_a_homes_outage(fault, 60);
     }
@@ -136,7 +136,7 @@ fn a_fresh_stream_gives_nothing_of_a_burst_that_came_just_before_keepers_died() 
 
 /// Its time lies before the stream's start, and only copies of it are left.
 #[test]
-fn a_fresh_stream_that_was_cut_off_gives_a_late_message_whose_first_holders_lost_their_disks() {
+pub fn a_fresh_stream_that_was_cut_off_gives_a_late_message_whose_first_holders_lost_their_disks() {
     let mut world = World::running(lossy(1, 5, 2));
     let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
     let record = world.seal(writer, world.now(), &topic(0), b"late");

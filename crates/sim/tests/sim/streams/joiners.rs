@@ -31,7 +31,7 @@ pub fn catch_up(world: &mut World, reader: Node) -> Result<usize, usize> {
 }
 
 #[test]
-fn a_stream_that_is_cut_off_unnoticed_has_caught_up_only_after_all_that_it_missed() {
+pub fn a_stream_that_is_cut_off_unnoticed_has_caught_up_only_after_all_that_it_missed() {
     for company in [&[][..], &[0], &[1, 3], &[2, 4]] {
         let mut world = World::running(lossy(1, 5, 2));
         let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
@@ -52,7 +52,7 @@ fn a_stream_that_is_cut_off_unnoticed_has_caught_up_only_after_all_that_it_misse
 
 /// A repeat would go to all who have joined since.
 #[test]
-fn a_shared_stream_takes_no_copy_for_a_retry() {
+pub fn a_shared_stream_takes_no_copy_for_a_retry() {
     for (rank, away_s) in [(0, 25), (1, 25), (2, 25), (0, 60), (1, 60), (2, 60)] {
         let mut world = World::running(lossy(1, 5, 2));
         let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));

@@ -34,7 +34,7 @@ fn repeats(others: usize, pause_s: u32, is_cut_off: bool) -> Vec<u32> {
 }
 
 #[test]
-fn a_shared_stream_passes_a_retry_on_once_whether_it_hears_or_reads_it() {
+pub fn a_shared_stream_passes_a_retry_on_once_whether_it_hears_or_reads_it() {
     for (others, pause_s) in [(0, 8), (3, 8), (0, 100), (30, 300)] {
         for is_cut_off in [false, true] {
             let case = format!("{others} others, {pause_s} s, cut off: {is_cut_off}");
@@ -80,7 +80,7 @@ fn a_stream_that_begins_after_a_failed_publish_gets_its_retry_six_seconds_later(
 }
 
 #[test]
-fn a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry() {
+pub fn a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry() {
     assert_that_a_stream_between_two_tries_gets_the_retry(|_, _| {});
 }
 
@@ -140,7 +140,7 @@ fn new_streams_that_relays_pass_on_get_a_retry_whose_sender_cannot_reach_their_r
 }
 
 #[test]
-fn a_stream_that_begins_after_an_acknowledged_retry_does_not_give_it() {
+pub fn a_stream_that_begins_after_an_acknowledged_retry_does_not_give_it() {
     let (mut world, record) = after_a_failed_publish([0, 1]);
     let retry = world.command(world.relays()[0], Command::Publish(record));
     assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
@@ -188,7 +188,7 @@ fn assert_that_a_stream_gets_a_retry_after_repair(takers: [usize; 2], has_listen
 }
 
 #[test]
-fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_the_first_try() {
+pub fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_the_first_try() {
     assert_that_a_stream_gets_a_retry_after_repair([0, 1], false);
 }
 
@@ -293,7 +293,7 @@ fn assert_that_cursors_get_a_retry(world: &mut World, cursors: Vec<Cursor>, reco
 }
 
 #[test]
-fn the_cursors_of_a_stream_that_began_after_a_failed_publish_get_its_retry() {
+pub fn the_cursors_of_a_stream_that_began_after_a_failed_publish_get_its_retry() {
     for takers in [[0, 1], [0, 2], [1, 2], [0, 4], [3, 4]] {
         for (others, dead) in [(0, None), (2, None), (0, Some(takers[0])), (2, Some(takers[0]))] {
             let mut world = World::running(lossy(1, 5, 2));
