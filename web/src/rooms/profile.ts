@@ -107,7 +107,7 @@ function move(dialog: Dialog, { call }: Account): void {
   const show = async () => {
     const { account } = await call("export", {});
     const warning =
-      "Whoever has this text is you, for good. Import it on your new node, and show it to nobody.";
+      "Whoever has this text is you, for good. Import it on your new node, which ends the account here, and show it to nobody.";
     dialog.show(h("p", "warn", warning), copyable("Your exported account", account));
   };
   const take = async () => {
