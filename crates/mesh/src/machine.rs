@@ -294,7 +294,8 @@ pub struct StoreSetup {
 /// Which of the topics that a node follows have a feed. The others wait for a bell.
 #[derive(Clone, Copy, Debug)]
 pub struct FeedPolicy {
-    /// A node that follows no more topics than this has a feed for each.
+    /// A node that follows no more topics than this has a feed for each. At zero a small node would have less
+    /// to mend after a fault, and its first messages would be slower. See journal/a-quiet-topic-has-no-feed.md.
     pub spare: usize,
     /// Any other opens one for two messages within this time, and closes it after as long without any.
     pub linger: std::time::Duration,

@@ -171,7 +171,6 @@ fn all_is_as_before_six_minutes_after_a_pause_of_a_quarter_of_the_stores() {
 }
 
 #[test]
-#[should_panic(expected = "it is still mending")]
 fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
     (2..12).into_par_iter().for_each(|seed| {
         let mut scene = Scene::new(seed);
