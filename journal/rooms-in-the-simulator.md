@@ -41,5 +41,5 @@ Not built: the engine as a `mesh::Machine` around the core. That would run on th
 
 - The first swaps came from the simulator: it did not save the times of topics, as a node does. Only the rest were real.
 - I blamed the other swaps on the streams, and expected them to end once readers held a message for its predecessor. Three of 300 seeds still had one. The two that were traced crossed a move.
-- The first change for the `403` asked the room whether she was back. A crash just after the join left the room not knowing either.
+- The first change for the `403` asked the room whether she was back. A crash just after the join left the room not knowing either. The second left out the calls that wait in the room's queue, which one of 400 more seeds showed.
 - The rule for positions forgot that a node reads a room again after a leave.

@@ -235,10 +235,14 @@ fn one_who_is_back_after_a_removal_is_not_denied_by_an_old_file_of_accounts() {
         town.eventually(true, async || bob.me().await["rooms"][0]["role"].is_null()).await;
         bob.call("join", ada.call("link", json!({ "room": room })).await).await;
         bob.say(&room, "back").await;
-        town.kill(bob.node);
-        town.restore(bob.node, File::Accounts, &old);
-        town.start(bob.node);
-        assert_eq!(bob.refusal("mark_read", json!({ "room": room })).await, None);
+        let calls = [("mark_read", json!({ "room": room })), ("typing", json!({ "room": room }))];
+        // For some of these starts the room's log is read before the backup.
+        for (name, fields) in calls.iter().cycle().take(20) {
+            town.kill(bob.node);
+            town.restore(bob.node, File::Accounts, &old);
+            town.start(bob.node);
+            assert_eq!(bob.refusal(name, fields.clone()).await, None, "{name}");
+        }
     });
 }
 

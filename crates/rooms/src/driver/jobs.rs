@@ -525,6 +525,10 @@ impl<E: Clone> Space<E> {
             {
                 return Ok(false);
             }
+            // Its backup may have a join since its removal.
+            Task::Act(_) if account.is_catching_up && !account.is_in(&self.room) => {
+                return Ok(false);
+            }
             Task::Act(Action::Send { .. }) if self.room.address.kind == Kind::Private => {
                 (Need::Within(FRESH), own_messages)
             }
