@@ -29,6 +29,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Partners with a checkpoint are dialed outside the budget](an-old-disk-among-the-dead.md)
 - [A lost neighbour gets knocks, and is dialed once it answers](knock-before-redialing.md)
 - [A node makes links only as fast as its CPU allows](links-at-the-cpus-pace.md)
+- [Silence ends a generation, and a node that is cut off spares its links](silence-ends-a-generation.md)
 - [Ways in which a node could go unreached](who-gets-through.md)
 - [Other stores test a store's address, and a change moves no data](addresses-that-change.md)
 - [Fellows that cannot dial each other link through a third](tunnels.md)

@@ -37,7 +37,7 @@ BURST_AT_S, BURST_S, BURST_FACTOR = 16, 10, 3
 DARK, DARK_S, CUT, CUT_S = 4, (5, 20), 2, (35, 45)
 MOST_FAILED_WITH_QUORUM, MOST_PACKETS_OF_CALM, CALM_WITHIN_S = 0.001, 1.2, 5
 # Why some targets of --faults are not met yet.
-COSTLY_HEAL = "silence ends links, and making them again fills the machines"
+COSTLY_HEAL = "streams and links that come back fill the machines"
 # The mean length of a host's pauses. Load generators on real hosts were up to 350 ms late.
 PAUSE_S = 0.08
 STEP_S = 2
