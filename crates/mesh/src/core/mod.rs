@@ -94,6 +94,8 @@ pub struct Core {
 impl Machine for Core {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         self.now = now;
+        // What the start has saved. Each later save would be confirmed in the place of one of those.
+        out.append(&mut self.out);
         std::mem::swap(&mut self.out, out);
         self.clocks.handle_time(now);
         if let Some(input) = self.twin.screen_input(now.instant, input) {

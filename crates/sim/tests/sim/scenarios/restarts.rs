@@ -255,3 +255,19 @@ fn a_fenced_store_that_still_takes_writes_is_never_one_of_the_three() {
     }
     assert!(!world.disk(store).messages().is_empty());
 }
+
+/// Saves are confirmed by their order, so one that never left would put all later ones off by one.
+#[test]
+fn what_a_core_removes_as_it_starts_is_its_first_save() {
+    let world = World::new(lossy(1, 3, 0));
+    let (voided, now) = (b"v1".to_vec(), Now::default());
+    let mut setup = world.setup(Node(0)).clone();
+    setup.saved = vec![(voided.clone(), Vec::new())];
+    let mut out = Vec::new();
+    mesh::Machine::handle(&mut Core::new(setup, now), now, Input::Wake, &mut out);
+    let first = out.iter().find(|it| matches!(it, Output::Save { .. }));
+    assert!(
+        matches!(first, Some(Output::Save { key, value: None }) if *key == voided),
+        "{first:?}"
+    );
+}
