@@ -88,6 +88,12 @@ impl Held {
         entry.before.with_ahead(place, passed, self.top.saturating_sub(first) + 1)
     }
 
+    /// The key of the last in `entry`'s line that is [old](Look::OLD), or else its own.
+    pub fn last_old(&self, Entry { message, .. }: &Entry) -> Key {
+        let mut line = self.lines[&Sender::of(message)].iter().rev();
+        line.find(|it| self.entries[it.1].looks == Look::OLD).map_or(message.key, |it| *it.0)
+    }
+
     /// Those that hold lines up, in the order that they came.
     pub fn unclear(&self) -> impl Iterator<Item = &Entry> {
         let fronts = self.lines.keys().filter_map(|it| self.front(*it));

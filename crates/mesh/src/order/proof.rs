@@ -11,7 +11,7 @@ use base::{
 };
 
 use super::held::{Entry, Held};
-use super::name::Name;
+use super::name::{Name, Sender};
 use super::{Action, Shared};
 use crate::api::{Call, Command, DEADLINE, MAX_PAGE, Page, Start};
 use crate::wire::cursor::Cursor;
@@ -34,12 +34,16 @@ pub enum Look {
     Back(usize),
     /// Has it long been stored?
     Date,
+    /// Has the last of its line? Then so have all, unless their origin's clock was set back between them.
+    /// So this is only for those that do not look just sent, as they would once a clock was put right.
+    DateLine,
 }
 
 impl Look {
     /// Most bursts are short.
     pub const AT_OUTSET: &[Self] = &[Self::Back(32), Self::Date, Self::Back(MAX_PAGE)];
     pub const LATER: &[Self] = &[Self::Date];
+    pub const OLD: &[Self] = &[Self::DateLine, Self::Date, Self::Back(32)];
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -121,13 +125,17 @@ impl Reading {
             )
         };
         // The first that came goes first, so even a reader that stays only for a moment gets on.
-        let first = held.unclear().find(|it| it.due <= now).expect("one is due");
+        // But one probe can serve all the lines that have been dated.
+        let due: Vec<_> = held.unclear().filter(|it| it.due <= now).collect();
+        let first = due.iter().find(|it| it.settled > now && it.looks == Look::OLD);
+        let first = first.or(due.first()).expect("one is due");
         // Within a lap a probe may list what has been given, and the message's age then tells more.
         let is_worth_a_look = first.settled > now || self.probes == 1 && !self.has_looked;
         let kind = match first.looks.first().filter(|_| is_worth_a_look) {
             Some(&look) => {
-                let (key, limit) =
-                    (first.message.key, if let Look::Back(it) = look { it } else { 1 });
+                let key =
+                    if look == Look::DateLine { held.last_old(first) } else { first.message.key };
+                let limit = if let Look::Back(limit) = look { limit } else { 1 };
                 Kind::Look(ask(Start::Before(Cursor::at(stream.topic.id(), key)), limit), look, key)
             }
             None if stream.is_paced || stream.may_be_behind && self.probes < PROBES.len() => {
@@ -215,17 +223,22 @@ fn take_look(now: Instant, held: &mut Held, (look, key): (Look, Key), page: Opti
     // The next read may miss what only one keeper has.
     let stored = page.filter(|it| !it.newer.has_lone()).into_iter().flat_map(|it| &it.messages);
     let stored = stored.map(|it| (it.key.id, it)).collect();
-    let is_among = |it: &Entry| look != Look::Date && is_burst_among(&it.message, &stored);
+    let is_among =
+        |it: &Entry| matches!(look, Look::Back(_)) && is_burst_among(&it.message, &stored);
     let bursts: Set<_> =
         held.unclear().filter(|it| is_among(it)).map(|it| it.message.key).collect();
     let dated = page.filter(|it| matches!(&it.messages[..], [only] if only.key == key));
-    let dated =
-        dated.filter(|_| look == Look::Date).and_then(|it| Some((it.signs.age?, it.signs.clock)));
+    let dated = dated
+        .filter(|_| !matches!(look, Look::Back(_)))
+        .and_then(|it| Some((it.signs.age?, it.signs.clock)));
+    let line = held.iter().find(|it| it.message.key == key).map(|it| Sender::of(&it.message));
     held.update(|it| {
         if bursts.contains(&it.message.key) {
             (it.settled, it.due) = (it.settled.min(now), it.due.min(now));
         }
-        if it.message.key != key {
+        let is_in_line = it.looks == Look::OLD && Some(Sender::of(&it.message)) == line;
+        if it.message.key != key && !(look == Look::DateLine && is_in_line && it.message.key < key)
+        {
             return;
         }
         if let Some((age, clock)) = dated {

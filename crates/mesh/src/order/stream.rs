@@ -13,7 +13,7 @@ use super::{Action, Shared};
 use crate::api::{Call, Command, DEADLINE, Event, Notice, Page, Reply};
 use crate::wire::cursor::Cursor;
 
-/// In a backlog, all senders wait so long for the read that shows a predecessor to lie before the stream.
+/// As a backlog begins, all senders wait so long for the read that shows a predecessor to lie before the stream.
 /// It then comes in history's order.
 const PAUSE: Duration = Duration::from_secs(1);
 /// A stream that has held a message for so long says that it is interrupted.
@@ -364,7 +364,7 @@ impl Stream {
                 (now + GRACE, Look::AT_OUTSET)
             }
             (Some(name), _) if is_at_outset && is_backlog => {
-                if now - self.opened < DEADLINE && !entry.is_proven && !hold.held.has(name) {
+                if now - self.opened < 2 * PAUSE && !entry.is_proven && !hold.held.has(name) {
                     hold.paused_until.get_or_insert(now + PAUSE);
                 }
                 (now, if entry.settled > now { Look::AT_OUTSET } else { Look::LATER })
@@ -376,6 +376,10 @@ impl Stream {
             }
             _ => (now + GRACE, Look::LATER),
         };
+        let sent_at = entry.message.key.sent_at;
+        if is_backlog && (shared.wall - sent_at).max(sent_at - shared.wall) > DEADLINE {
+            entry.looks = Look::OLD;
+        }
         shared.weight -= hold.held.weight;
         hold.held.add(entry.latest, entry);
         shared.weight += hold.held.weight;
@@ -406,7 +410,8 @@ impl Stream {
         self.place = Some(page.newer.clone());
         let asked = if page.more { self.paced } else { self.paced.take() };
         let Some(hold) = &mut self.hold else { return self.reply(shared, Reply::Page(Ok(page))) };
-        hold.paused_until = asked.map(|at| (at + DEADLINE).min(now + PAUSE));
+        let may_pause = now - self.opened < 2 * PAUSE || hold.is_heavy();
+        hold.paused_until = asked.filter(|_| may_pause).map(|at| (at + DEADLINE).min(now + PAUSE));
         hold.page = Some(page);
     }
 
