@@ -35,3 +35,4 @@ Take two runs. In one, a failed publish leaves one copy, the stream gives it, an
 Every keeper is then alike in both runs, and the stream must give the message in only one. So only its own memory can tell, and that takes at least a bit for each message that it has ever given.
 
 Asking the keepers therefore cannot close this, and no memory of a fixed size can. A stream that ends loses nothing, since its client resumes from its cursor. `a_message_that_is_later_than_the_archive…` stays as expected to fail.
+**Tried:** giving such a message. That test then passes, and four others in `given.rs` fail, three of them since a message is given twice.

@@ -22,6 +22,7 @@ Both send the same bytes, and the stream brings the same. The node could ask M's
 The stream's cursor at the join does not help, since lagging behind it is just the case in doubt. A fresh cursor from the keepers for each join would: a message beyond it was nowhere before the join.
 **So this claim does not hold in full.** That read, for every channel of every login, would spare the warning whenever it succeeds. It has not been built.
 On a second look it does not close the case either. A stream shows a message that one keeper alone holds, as on a store that is cut off, and a whole read elsewhere lacks it. The read would trade a vain warning for a silent skip.
+**Tried:** no warning where the trail has the named message. The test then passes, and two of `naming_a_fast_message_seen_elsewhere_skips_nothing_silently…` skip a message in silence.
 
 ## A first try that gets no answer (K26)
 
