@@ -233,14 +233,17 @@ impl Retention {
     /// The same for a copy. Its source must not make us keep it for much longer than a new message.
     /// But all that we know of the time may be far behind, and the arrival `clock` never goes back.
     pub fn stamp_copy(&self, now: Now, clock: Stamp, sent_at: Stamp, stored_at: Stamp) -> Stamp {
-        let known = self.seconded(now).unwrap_or_default().max(self.latest(now));
+        let known = self.seconded(now).map(|seconded| seconded.max(self.latest(now)));
         // One fellow can put that clock centuries ahead.
-        stored_at.max(sent_at).min(clock.clamp(known, known + RETENTION) + MAX_AHEAD)
+        let latest =
+            known.map_or(clock.max(self.latest(now)), |it| clock.clamp(it, it + RETENTION));
+        stored_at.max(sent_at).min(latest + MAX_AHEAD)
     }
 
     /// Whether a copy can be dated now. All our own clocks may be behind, so it takes two fellows to
     /// show that its source's `date` is too late.
     pub fn can_date(&self, now: Now, clock: Stamp, date: Stamp) -> bool {
+        let clock = clock.min(self.latest(now) + RETENTION);
         self.stamp_copy(now, clock, date, date) == date || self.seconded(now).is_some()
     }
 

@@ -16,6 +16,7 @@ use super::arrival::ArrivalClock;
 use super::backlog::{Backlog, Depth, GIVEN_UP, Line, Party};
 use super::retention::Retention;
 use super::stall::Stall;
+use crate::api::RETENTION;
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came};
 use crate::wire::bundle::Bundle;
 
@@ -316,7 +317,10 @@ impl Writes {
                         .filter(|it| latest < Stamp::MAX && *it > ARRIVAL_SPREAD);
                     // That try's date may also be older than its arrival there.
                     let by_us = || retention.latest(now) - (clock - latest) + ahead;
-                    let stored_at = retried.map_or(stored_at, |gap| by_us().max(stored_at + gap));
+                    // A step of the arrival clock may lie in the gap.
+                    let most = stored_at.max(retention.latest(now) + RETENTION + ahead);
+                    let stored_at =
+                        retried.map_or(stored_at, |gap| by_us().max(most.min(stored_at + gap)));
                     let stored_at = stored_at.max(retention.earliest(age) + ahead);
                     let stored_at =
                         retention.stamp_copy(now, clock, record.sent_at(), stored_at - ahead)
