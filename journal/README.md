@@ -689,6 +689,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Remembering which neighbours' hosts pause them](hosts-that-pause.md)
 - [Hedging against one slow machine in twenty](one-slow-machine-in-twenty.md)
 - [Why a gate shed a busy origin beside a heal](a-busy-origin-beside-a-heal.md)
+- [What a flood costs a store, and cores for the bench's adversaries](what-a-flood-costs-a-store.md)
 - [Replacing one of two silent keepers early](replacing-early.md)
 - [Making and checking eight signatures at once](eight-signatures-at-once.md)
 

@@ -10,7 +10,7 @@ Memory cannot mend this. An entry uses its link to a keeper about once a minute,
 
 ## The designs
 
-All are in the commit "Build rival designs against slow machines behind switches", chosen by `TRIAL_` variables.
+All are in commit 13f24b50, chosen by `TRIAL_` variables.
 
 - **Hedging in the usual time** (`USUAL WATCH`). The entry acknowledges a lone publish at once, and the origin asks the other entry if that takes 54 ms. A spare is asked without regard to slowness. Both spend the budget, and wait as before without it.
 - **Both entries and four keepers** (`BOTH FOUR NO_COPIES`), always, in place of second copies.
@@ -22,6 +22,17 @@ Simulated: 800 nodes in 32 cells on 20 machines at 200 µs a packet, of which on
 | before | 266, 277 | 246, 235 | 91, 94 | 92.6, 93.6 | 15.6, 15.8 | 3.03, 3.07 |
 | **hedging in the usual time** | 216, 243 | 184, 191 | 29, 43 | 93.4, 94.6 | 15.7, 15.9 | 3.08, 3.10 |
 | both entries and four keepers | 269, 258 | 139, 142 | 10, 13 | 110.1, 111.2 | 30.0, 30.2 | 4.13, 4.12 |
+
+Real processes: `slow_machines.py --one-slow 50`, with 160 nodes and 40 stores as 20 machines on four cores. The slow one had 11% of the users. It was 100 publishes and 40 pages a second for 20 s, with
+at most 30 subscribers, no adversaries, and 20 µs a datagram. The designs took turns. Other work disturbed the cores, which were 39% to 81% busy.
+
+| | p99 of all, ms | of the others' users | their pages' | packets a publish |
+|---|---|---|---|---|
+| before | 466, 448, 374 | 290, 258, 268 | 416, 432, 402 | 40, 39, 40 |
+| **hedging in the usual time** | 364, 404, 358 | 165, 224, 197 | 296, 394, 418 | 41, 41, 41 |
+| both entries and four keepers | 378, 388 | 183, 149 | 360, 450 | 46, 46 |
+
+Under the whole of Harborline's load those cores were full, and one run each gave the others 478, 452 and 254 ms, in the order of the rows. The second had the tighter timer below. So where all machines wait, the wide design may gain more than the simulator shows.
 
 **We chose hedging.** The wide design hides a slow machine best from the others, and gives that machine a sixth more packets to carry. Its own users are a twentieth of all, so their tail is the p99 of all.
 It also doubles the charge, and takes a third more disk.
@@ -62,6 +73,7 @@ So early hedges cost a full network about 25 ms. The budget keeps it to that.
 |---|---|
 | a tighter timer: 1.3 times the usual time, whose deviation ignores slow answers | The others' p99 was 179 and 183, with as many late publishes. By our reckoning it would always hedge a far keeper among near ones. |
 | both spares at once, when a keeper is late | 187 and 188, for 0.05 copies more. |
+| reads are hedged in the usual time too | A page's p99 went from 408 and 435 ms to 402 and 405. With slow keepers also passed over from 15 ms, and both spares for writes, it was 358 and 388. That needs a memory which the full size lacks, and a cursor whose keepers change can repeat. Pages are within their gate, so they stay as they were. |
 | no copies to a peer that states a backlog | It saved 1.3 packets, and the slow machine's users did worse. One run. |
 | the origin hedges when the usual answer is late | Reasoned: 110 ms and a new path of 90 miss the target, and it races each relay that turns to a spare. |
 | a slow node tells its neighbours | Reasoned: 12,000 packets from a machine that has none to spare. |
@@ -71,4 +83,7 @@ So early hedges cost a full network about 25 ms. The budget keeps it to that.
 One slow hop now costs 60 ms, and two cost 120, which about one publish in a hundred meets. The slow machine's own users wait for it twice, whatever the design.
 With a twentieth of the users there, the p99 of all is about their p80. Only less work for that machine lowers it, and most of its packets are its own streams'.
 
-**Wrong guess.** That asking everybody would win on time and lose only on cost.
+**A machine with twice the work that it can do** still gets publishes of others refused: 3 and none of about 850 in two seeds. In a run that was traced, all four had three or more keepers on that machine, so no other way exists.
+It must get below its capacity. Resends grow there from 2 a publish to 9, as many as half of what it can carry, probably because a quiet link resends some seven times before it hears of a backlog. A steeper backoff for first tries was not tried.
+
+**Wrong guess.** That asking everybody would win on time and lose only on cost. For all users together it gains nothing.

@@ -68,7 +68,7 @@ def arguments() -> argparse.Namespace:
     add("--crowd", type=int, default=240, help="the most subscribers of a topic; few topics have more each")
     add("--duration-s", type=int, help="40, or 60 with --burst or --faults")
     add("--subscribe-s", type=int, default=20)
-    add("--port", type=int, default=7000, help="the first; each machine has 200")
+    add("--port", type=int, help="the first; each machine has 200")
     add("--timeline", action="store_true", help="prints a line for every 2 s")
     add("--report", type=Path, help="keeps the merged report, with the timeline, in this file")
     add("--during", help="a command to run beside the traffic, such as a profiler")
@@ -81,6 +81,8 @@ def arguments() -> argparse.Namespace:
         parser.error("--one-slow takes 1 to 90, and does not go with --faults")
     # Machines take the cores in turn.
     args.machines = 20 if args.one_slow else len(args.cores)
+    # Other clusters take theirs from 10000 on.
+    args.port = args.port or min(7000, 10_000 - 200 * args.machines)
     args.dark = min(DARK, len(args.cores) - 1)
     args.duration_s = args.duration_s or (60 if args.burst or args.faults else 40)
     if args.faults and args.duration_s < CUT_S[1] + 12:
