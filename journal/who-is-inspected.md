@@ -24,6 +24,8 @@ A catch-up still goes by plain sums, since it would have to read every index. Th
 
 **Left open.** A store that discards, and fetches from a fellow whatever it is asked for, passes. `…though_it_fetches_whatever_it_is_asked_for` shows it, and is expected to fail.
 So does one that says it is full, and lists in comparisons what it no longer holds.
+A test once seemed to show that such a store is replaced. But the spare believes its lists, and copies only what is drawn: after two hours, 3 seeds of 8 still had one to three of 100 messages short, and a large log would never be through.
+Its fellows would have to find that it lists a message which it cannot show, since an honest full store lacks messages too.
 
 | remedy, all by reasoning | why not |
 |---|---|
