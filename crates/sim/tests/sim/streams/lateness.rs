@@ -57,7 +57,10 @@ fn world(
     late: (Kind, Duration),
     counted: Kind,
 ) -> (World, Arc<AtomicUsize>) {
-    let (mut world, count) = (World::new(settings), Arc::<AtomicUsize>::default());
+    // These are about feeds, which every topic has where its keepers cannot ring.
+    let feeds = mesh::FeedPolicy { spare: usize::MAX, ..settings.feeds };
+    let (mut world, count) =
+        (World::new(Settings { feeds, ..settings }), Arc::<AtomicUsize>::default());
     for node in world.nodes() {
         let (late, count) =
             ((who == Late::All || node == root(&world, 0)).then_some(late), count.clone());

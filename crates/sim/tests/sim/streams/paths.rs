@@ -90,7 +90,9 @@ struct Scene {
 
 impl Scene {
     fn new(seed: u64, hides_deaths: bool) -> Self {
-        let settings = Settings { cells: Some(4), encode: false, ..lossy(seed, 100, 60) };
+        // Every topic has a feed, as where its keepers cannot ring.
+        let feeds = mesh::FeedPolicy { spare: usize::MAX, ..Default::default() };
+        let settings = Settings { cells: Some(4), encode: false, feeds, ..lossy(seed, 100, 60) };
         let (mut world, paths) = (World::new(settings), Arc::<Mutex<Paths>>::default());
         for node in world.nodes() {
             let paths = paths.clone();
