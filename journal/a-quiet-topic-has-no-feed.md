@@ -20,7 +20,8 @@ Simulated machines at 40 µs a packet, one run each. A tenth lose power for 15 s
 | with quiet ones, before | 325 | 89 | 62 | 4.7 s |
 | with quiet ones, after | **351** | 103 | 79 | 4.6 s |
 
-**The target was that quiet subscriptions add under 10. They add 31 when warm, and the cold run is worse than before.** Nothing was run with 64 cells, or on real machines.
+**The target was that quiet subscriptions add under 10. They add 31 when warm, and the cold run is worse than before.** Nothing was run with 64 cells.
+One run of 16 real processes, with some 300 subscriptions each and a store killed, had no violation and all 3,515 deliveries. It began cold, on a busy machine, and its delivery p99 was 1.1 s.
 
 - **Cold, every active topic looks quiet,** since none has a past. So within the measured minute each active subscription pays for two bells, two reads and a feed, which used to be opened before the clock started.
   A network that has run for ten minutes does not pay that, unless thousands of quiet topics wake together.
