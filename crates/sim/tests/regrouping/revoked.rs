@@ -197,7 +197,8 @@ fn import(world: &mut World) {
         }
         assert_eq!(step(stores[0], records).added, 0, "a second import adds more");
     }
-    world.run_for(5 * SECOND);
+    // On these lossy wires a stream's last message can take 8 s.
+    world.run_for(15 * SECOND);
 }
 
 #[test]
