@@ -20,6 +20,20 @@ The paused node's try is thus deleted before it is sent, for readers of both rel
 
 Two tries still meet if two tabs send at once, or a node dies between its post and its deletion. So each sibling watches its accounts' last ten minutes for salts that are neighbours.
 
+## A deletion holds for both
+
+The first version lost a deletion of the replaced try. A tester sent 12 messages through two real siblings at once, and deleted one of each message's two ids: all 12 deletions were acknowledged, and 4 messages stayed.
+
+| option | verdict |
+|---|---|
+| Delete every id that a try could have | Up to 17 for each sibling and name, in each deletion. And a deleted post's text is erased, so a late deletion cannot compute them. |
+| Find the other by its salt | Two texts under one key are two messages, with the same salt. |
+| Take any deletion of the lower that the node has not made itself for a user's | A sibling's replacement looks the same, so both tries would go. |
+| The replacement names its successor, and a user's deletion says that it is one | Chosen. Both are further ids in the record, which 0.4.0 takes for messages that it lacks. |
+
+The first serves a deletion that comes after the replacement, however late. The second serves one that crosses it, while a sibling watches both.
+An owner's replacements count as a moderator's deletions, so only another author's show that a moderator has acted.
+
 ## One presence
 
 Each sibling would have renewed a presence of its own. Now the latest stands for all, and another node takes it over at 0.6 of the retention. Two things followed. A sibling without a presence must still have its credential renewed.
@@ -55,3 +69,4 @@ A cursor of `updates` is one node's. `resume` is a time, two minutes back, which
 ## What is left
 
 A publish to a topic is not repeated on a sibling. Its id is the hash of a record that has its node, and topics have no deletions.
+Edits, reactions and replies of a replaced try do not carry over.

@@ -184,7 +184,12 @@ impl<E> Job<E> {
         let leavers = (is_undo && may_act).then(|| room.leavers()).into_iter().flatten();
         let strays = matches!(self.task, Task::Dismiss).then(|| room.strays(self.account));
         let others = leavers.map(|(who, _)| who).chain(strays.into_iter().flatten());
-        self.scope(room, account, may_act).into_iter().chain(others.map(Scope::Author))
+        let successors = match self.task {
+            Task::Act(Action::Delete(id)) => room.successors(id),
+            _ => Ids::new(),
+        };
+        let others = others.map(Scope::Author).chain(successors.into_iter().map(Scope::Message));
+        self.scope(room, account, may_act).into_iter().chain(others)
     }
 
     /// Those of its target.

@@ -108,12 +108,7 @@ impl<'a, E> Draft<'a, E> {
                 return Ok(None);
             }
             Task::Supersede(pair) => {
-                if self.room.shows(pair.node, &pair.post.byline()) {
-                    self.publish(&pair.post, pair.node, false);
-                } else if !self.room.is_deleted(&pair.post.byline()) {
-                    return Err(Error::NoMessage);
-                }
-                self.supersede(&[pair.lower]);
+                self.part(pair)?;
                 Outcome::Done(Done::Ok)
             }
             // A failed leave's entry in the backup may yet be stored, so a newer one goes before the presence.
@@ -208,12 +203,16 @@ impl<'a, E> Draft<'a, E> {
                 self.rank(Role::Moderator)?;
                 self.lift_bans(who);
             }
-            Action::Delete(id) if *listed.get(&id).ok_or(Error::NoMessage)? == me => {
-                self.note(Act::Delete([id].into()));
-            }
             Action::Delete(id) => {
-                self.rank(Role::Moderator)?;
-                self.change(Act::Delete([id].into()));
+                let author = listed.get(&id).ok_or(Error::NoMessage)?;
+                // With the twins that have replaced it.
+                let ids = listed.iter().filter(|it| it.1 == author).map(|it| *it.0);
+                if *author == me {
+                    ids.for_each(|it| self.retract(it));
+                } else {
+                    self.rank(Role::Moderator)?;
+                    self.change(Act::Delete(ids.collect()));
+                }
             }
         }
         Ok(Some(Outcome::Done(Done::Ok)))
@@ -251,7 +250,7 @@ impl<'a, E> Draft<'a, E> {
         if !room.is_stored_since(post.id, held_since) {
             self.publish(&post, node, key.is_some());
         }
-        self.supersede(&lower);
+        self.supersede(&lower, post.id);
         if let Some(other) = room.address.other(self.account.id()) {
             self.request_talk(other, false)?;
         }
@@ -259,7 +258,7 @@ impl<'a, E> Draft<'a, E> {
     }
 
     /// A post of a sibling's has only been read, and may lie on one store.
-    fn publish(&mut self, post: &Signed<Post>, origin: NodeId, is_keyed: bool) {
+    pub(super) fn publish(&mut self, post: &Signed<Post>, origin: NodeId, is_keyed: bool) {
         let (room, here, keyed) = (self.room, self.cx.network.node, is_keyed.then_some(post.id));
         if room.is_deleted(&post.byline()) || post.body.after != self.person(post.author).purges() {
             self.records.extend(room.verdicts_on(&[(post.id, post.author)].into()).cloned());

@@ -5,11 +5,14 @@
 //!
 //! A node that has a twin answers with that, and otherwise posts its own. It deletes the lower ones only once the
 //! higher is stored. So the highest that was ever stored stays, and a try that comes late is deleted already.
+//!
+//! A deletion of a lower one holds for the higher. If it comes second, it finds that by the [`pointer`] in the
+//! first. If the two cross, the siblings that have seen both twins delete the higher.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use base::{Instant, NodeId};
+use base::{Instant, MessageId, NodeId};
 
 use super::api::SendKey;
 use super::draft::Draft;
@@ -18,10 +21,12 @@ use super::plan::Listed;
 use super::space::Space;
 use super::{Accounts, Cx, Driver};
 use crate::record::{Act, Content, Ids, Post, Signed};
-use crate::{Account, AccountId, MAX_FAILOVERS, Message, RecordId, Room, RoomId, crypto};
+use crate::{Account, AccountId, Error, MAX_FAILOVERS, Message, RecordId, Room, RoomId, crypto};
 
 /// Members renew a deletion only if it is hardly longer than what it is known to delete.
 const IDS_IN_A_DELETION: usize = 8;
+/// A deletion looks at so many ids for the twins that have replaced its message.
+const MAX_SUCCESSORS: usize = 64;
 /// A room remembers its accounts' messages for so long, and so many.
 pub const WATCH: Duration = Duration::from_secs(600);
 const MAX_WATCHED: usize = 1 << 14;
@@ -52,8 +57,51 @@ pub(super) struct Watch {
     order: VecDeque<(Instant, Likeness)>,
     /// Each with the salt, the node and the id of an earlier one.
     suspects: Vec<(Message, u64, NodeId, RecordId)>,
-    /// Each with its next try.
-    pairs: Vec<(Instant, Box<Pair>)>,
+    /// Each with when it was found, and when it is next looked at.
+    pairs: Vec<(Instant, Instant, Box<Pair>)>,
+}
+
+/// In the deletion of lower twins, it names the one that replaces them. Readers take it for a message that they
+/// lack. It is its own inverse.
+fn pointer(id: RecordId) -> RecordId {
+    RecordId(MessageId(id.0.0.map(|byte| !byte)))
+}
+
+/// In its author's deletion of a message, it says that no twin is to stay.
+fn for_good(id: RecordId) -> RecordId {
+    RecordId(crypto::hash("ledgerpost 3 deleted for good", &id))
+}
+
+impl Room {
+    /// The ids of the twins that have replaced this message, among others that no message has.
+    pub(super) fn successors(&self, id: RecordId) -> Ids {
+        let Some(author) = self.retractor(id) else { return Ids::new() };
+        let (mut found, mut next) = (Ids::new(), vec![id]);
+        while let Some(id) = next.pop().filter(|_| found.len() < MAX_SUCCESSORS) {
+            for record in self.records().filter(|it| it.author == author) {
+                if let Act::Delete(ids) = &record.body.act
+                    && ids.len() <= IDS_IN_A_DELETION + 1
+                    && ids.contains(&id)
+                {
+                    let others = ids.iter().filter(|it| **it != id).map(|it| pointer(*it));
+                    next.extend(others.filter(|it| found.insert(*it)));
+                }
+            }
+        }
+        found.into_iter().take(MAX_SUCCESSORS).collect()
+    }
+
+    /// Whether somebody has deleted the lower twin for its own sake, and the higher still stands.
+    fn outlives_its_twin(&self, Pair { post, lower, .. }: &Pair) -> bool {
+        let by_moderator = || {
+            let lower = [(*lower, post.author)].into();
+            let mut verdicts = self.verdicts_on(&lower);
+            verdicts.any(|it| it.author != post.author && matches!(it.body.act, Act::Delete(_)))
+        };
+        !self.is_deleted(&post.byline())
+            && (self.is_retracted(for_good(*lower), post.author)
+                || self.roster.deleted.contains(lower) && by_moderator())
+    }
 }
 
 impl SendKey {
@@ -127,14 +175,35 @@ impl<E> Draft<'_, E> {
         (chosen, ids.filter(|it| !self.room.is_retracted(*it, self.account.id())).collect())
     }
 
-    /// Deletes these once the draft's message is stored.
-    pub(super) fn supersede(&mut self, twins: &[RecordId]) {
+    /// Deletes these once the draft's message, which is `higher`, is stored.
+    pub(super) fn supersede(&mut self, twins: &[RecordId], higher: RecordId) {
         if !twins.is_empty() {
             self.first.append(&mut self.last);
         }
         for part in twins.chunks(IDS_IN_A_DELETION) {
-            self.note(Act::Delete(Ids::from_iter(part.iter().copied())));
+            self.note(Act::Delete(part.iter().copied().chain([pointer(higher)]).collect()));
         }
+    }
+
+    /// Leaves one of the two, or neither if the lower was deleted for its own sake.
+    pub(super) fn part(&mut self, pair: &Pair) -> Result<(), Error<E>> {
+        if self.room.outlives_its_twin(pair) {
+            self.retract(pair.post.id);
+            return Ok(());
+        }
+        if self.room.shows(pair.node, &pair.post.byline()) {
+            self.publish(&pair.post, pair.node, false);
+        } else if !self.room.is_deleted(&pair.post.byline()) {
+            return Err(Error::NoMessage);
+        }
+        self.supersede(&[pair.lower], pair.post.id);
+        Ok(())
+    }
+
+    /// Deletes a message of the account's own, with any twin that is on its way.
+    pub(super) fn retract(&mut self, id: RecordId) {
+        let mark = (!self.cx.siblings.is_empty()).then(|| for_good(id));
+        self.note(Act::Delete([id].into_iter().chain(mark).collect()));
     }
 }
 
@@ -190,17 +259,21 @@ impl<E: Clone> Space<E> {
             if both[1].1.id == id {
                 both.sort_by_key(|(node, post)| (post.body.salt, *node));
                 let [(_, lower), (node, post)] = both;
-                pairs.push((now + GRACE, Box::new(Pair { node, post, lower: lower.id })));
+                pairs.push((now, now + GRACE, Box::new(Pair { node, post, lower: lower.id })));
             }
         }
-        pairs.retain(|(_, it)| {
-            self.accounts.contains(&it.post.author) && !room.is_retracted(it.lower, it.post.author)
-        });
         let mut due = Vec::new();
-        for (at, pair) in pairs.iter_mut().filter(|it| it.0 <= now && self.has_read) {
-            *at = now + 2 * PATIENCE;
-            due.push(pair.clone());
-        }
+        pairs.retain_mut(|(found, next, pair)| {
+            if now < *next || !self.has_read {
+                return true;
+            }
+            let author = pair.post.author;
+            let is_due = self.accounts.contains(&author)
+                && (!room.is_retracted(pair.lower, author) || room.outlives_its_twin(pair));
+            due.extend(is_due.then(|| pair.clone()));
+            *next = now + if is_due { 2 * PATIENCE } else { GRACE };
+            is_due || now - *found < WATCH
+        });
         for pair in due {
             _ = self.enqueue(cx, None, pair.post.author, Task::Supersede(pair));
         }

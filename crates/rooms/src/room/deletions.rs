@@ -62,6 +62,11 @@ impl Room {
             || self.tombstones.get(&id).is_some_and(|it| it.is_retracted)
     }
 
+    /// The author of a message that this node has, if they have deleted it.
+    pub(crate) fn retractor(&self, id: RecordId) -> Option<AccountId> {
+        self.tombstones.get(&id).map(|it| it.author).filter(|it| self.is_retracted(id, *it))
+    }
+
     /// Those that have had no copy stored since `due`, and are still needed. That is until a copy is a
     /// `retention` younger than its messages, since a store may date one anew for as long as it holds it.
     pub(crate) fn fading_deletions(&self, due: Stamp, retention: Duration) -> Vec<&Signed<Change>> {

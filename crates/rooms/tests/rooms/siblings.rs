@@ -69,6 +69,49 @@ fn one_message_through_three_siblings_at_once_stays_once() {
     }
 }
 
+/// Two tabs send one message. Its author, or the room's owner, deletes either try, at once or much later.
+#[test]
+fn a_deletion_of_either_of_two_tries_holds_for_both() {
+    let mut crossed = 0;
+    for seed in seeds("0..96") {
+        let (mut world, room, adas @ [a, b, c], bob) = garden(seed, KINDS[seed as usize % 2]);
+        // So neither sibling sees the other's try before it has posted its own.
+        world.nodes[b.node].stall = SECOND / 10 * world.rng.u32(..40);
+        let calls = [a, b].map(|it| world.start(it, Request::In(room, tried("once", 0))));
+        let Ok(Done::Sent(first)) = world.finish(calls[0]) else { panic!("seed {seed}: not sent") };
+        let (deleter, mut id) = ([a, bob][seed as usize / 2 % 2], first);
+        if seed / 4 % 3 > 0 {
+            let Ok(Done::Sent(second)) = world.finish(calls[1]) else { panic!("not sent") };
+            crossed += usize::from(first != second);
+            id = [first, second][world.rng.usize(..2)];
+            world.run([SECOND / 2, WATCH + 60 * SECOND][seed as usize / 4 % 3 - 1]);
+        }
+        world.act(deleter, room, Action::Delete(id));
+        world.run(30 * SECOND);
+        for who in [&adas[..], &[bob]].concat() {
+            assert!(world.texts(who, room).is_empty(), "seed {seed}");
+        }
+        // Another message with that key is not deleted.
+        let key = Some(SendKey { bytes: "once".into(), failovers: 0 });
+        world.act(c, room, Action::Send { content: Content::Text("other".into()), key });
+        world.run(30 * SECOND);
+        assert_eq!(world.texts(bob, room), ["other"], "seed {seed}");
+    }
+    assert!(crossed > 0, "no tries crossed");
+}
+
+#[test]
+fn an_owners_replaced_try_takes_no_message_with_it() {
+    for kind in KINDS {
+        let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+        let (adas, room) = (world.siblings::<3>(ada), world.room(kind, &[ada, bob]));
+        world.run(60 * SECOND);
+        world.at_once(room, adas.map(|it| (it, tried("once", 0))));
+        world.run(60 * SECOND);
+        world.all_see(&[&adas[..], &[bob]].concat(), room, &["once"]);
+    }
+}
+
 /// A client gives each sibling a moment and moves on, while those stall, restart and are cut off.
 #[test]
 fn whatever_fails_each_acknowledged_message_stays_once() {
