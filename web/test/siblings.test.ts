@@ -6,18 +6,21 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import type { Rooms } from "ledgerpost-web";
 import { insist } from "../src/client/files.ts";
-import { visit } from "./browser.ts";
+import { browser, visit } from "./browser.ts";
 import { composer, linkFor, reaches } from "./chat-page.ts";
-import { BINARY, eventually } from "./cluster.ts";
+import { BINARY, eventually, type Node } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 import { choose, connect, say, shows, startNetwork } from "./rooms-page.ts";
 
 const { cluster, store, relay: first } = await startNetwork("--nodes=5");
 const second = cluster.fifth ?? assert.fail("there is no fifth node");
-for (const [verb, node] of Object.entries({ secret: first, add: second })) {
-  const file = join(cluster.dir, "secret");
-  execFileSync(BINARY, ["sibling", verb, file, "--url", node.url, "--config", node.config]);
+const sibling = (node: Node, ...words: string[]) =>
+  execFileSync(BINARY, ["sibling", ...words, "--config", node.config]);
+function addSecond(name: string) {
+  sibling(first, "secret", join(cluster.dir, name), "--url", first.url);
+  sibling(second, "add", join(cluster.dir, name), "--url", second.url);
 }
+addSecond("secret");
 const FAULTS = { killed: "crash", paused: "pause", "cut off": "partition" } as const;
 let users = 0;
 
@@ -108,4 +111,20 @@ test("a reset link gives the same account, and the device is remembered", async 
   await tab.goto(second.url);
   await composer(tab).waitFor();
   await eventually(() => assert.rejects(cluster.connect(user), { code: "unauthorized" }));
+});
+
+test("a tab that is older than a sibling goes on through that", async (t) => {
+  sibling(first, "remove", second.id);
+  const { user, room } = await userWithRoom(t);
+  // Its policy is breached once, which `visit` would not allow.
+  const page = await browser.newPage({ locale: "en-US" });
+  t.after(() => page.close());
+  await page.goto(linkFor(user));
+  await choose(page, "Garden");
+  addSecond("next");
+  await eventually(async () => assert(await page.evaluate(() => caches.match("assets/chat.js"))));
+  await cluster.crash(first, async () => {
+    await send(await connect(t, { ...user, url: second.url }), room, "meanwhile");
+    await shows(page, ["meanwhile"]);
+  });
 });

@@ -5,6 +5,8 @@ import { HOME, store } from "./session.ts";
 import { startWorker } from "./worker.ts";
 
 const KEY = `ledgerpost.siblings ${HOME.pathname}`;
+/** The siblings for which this tab has loaded again. */
+const RELOADED = `ledgerpost.reloaded ${HOME.pathname}`;
 
 export function withSiblings(endpoint: Endpoint): Endpoint {
   const siblings = localStorage.getItem(KEY)?.split(" ").filter(Boolean);
@@ -13,7 +15,20 @@ export function withSiblings(endpoint: Endpoint): Endpoint {
     keepPage();
   };
   if (siblings?.length) keepPage();
+  addEventListener("securitypolicyviolation", renewPolicy);
   return { ...endpoint, siblings, onSiblings };
+}
+
+/** A page may call only the siblings that its node had as it loaded. The worker's copy has the latest. */
+function renewPolicy({ blockedURI }: SecurityPolicyViolationEvent): void {
+  const known = localStorage.getItem(KEY) ?? "";
+  const isSibling = known.split(" ").some((it) => it && blockedURI.startsWith(new URL(it).origin));
+  if (!isSibling || !isSecureContext || sessionStorage.getItem(RELOADED) === known) return;
+  void caches.match(HOME).then((copy) => {
+    if (!copy || sessionStorage.getItem(RELOADED) === known) return;
+    sessionStorage.setItem(RELOADED, known);
+    location.reload();
+  });
 }
 
 /** A browser allows no worker over plain HTTP, beyond loopback. */
