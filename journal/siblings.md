@@ -50,6 +50,19 @@ The hash of her own token is also her id. In the topic that 0.4.0 reads, a marke
 Two siblings that each made a user's first account would leave the rooms of one behind. To make accounts with their users would have a node follow two topics for each user who never chats.
 So among siblings the first key follows from the secret and the user's id. Whoever has the secret can read the keys in the log anyway.
 
+The first key of Web Push follows from the secret too. While it was random, three siblings that were asked at once gave three keys.
+
+## What a tester found on real processes
+
+| find | mended by |
+|---|---|
+| Two nodes removed each other. Both said so, both admitted tokens, and a revocation on one never held on the other. The model's removers never remove each other. | A node that finds a handover without itself stops until `user confirm`. To let the earlier one win would trust a date that a removed node chooses. |
+| Added again, the loser brought its `End` of the winner, which then served unlisted and was dropped by the next removal. | A joiner lists those again that write under the new secret. To list all that the new log has would undo real removals. |
+| Three sign-ups that crossed all heard that the link was used up, though nobody had used it. | A node claims again, after a random pause. |
+| A link that was closed while its sibling was removed worked again once that was added. | Closing ends former siblings' links too. |
+| An edit through a sibling that had yet to hear of the room got `404`, since a call waited for only one read. | It may wait for the list of rooms, and then for the room. |
+| A tab could not reach a sibling that was added after it had loaded, because of its content policy. | It loads the worker's copy of the page. |
+
 ## Figures
 
 `tools.check.siblings`, with a debug build, 40 ms round trips and nine nodes on four cores of a busy machine:

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use aws_lc_rs::hmac;
+use aws_lc_rs::encoding::{AsDer, Pkcs8V1Der};
 use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING as ES256, EcdsaKeyPair, KeyPair};
+use aws_lc_rs::{agreement, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD as BASE64_URL, Engine};
 use bytes::Bytes;
 use client::notifications::Notification;
@@ -135,6 +136,12 @@ impl Vapid {
     /// In PKCS #8.
     pub fn generate() -> Result<Vec<u8>> {
         Ok(EcdsaKeyPair::generate(&ES256)?.to_pkcs8v1()?.as_ref().into())
+    }
+
+    /// The same, from a secret `seed`.
+    pub fn derive(seed: &[u8; 32]) -> Result<Vec<u8>> {
+        let key = agreement::PrivateKey::from_private_key(&agreement::ECDH_P256, seed)?;
+        Ok(AsDer::<Pkcs8V1Der>::as_der(&key)?.as_ref().into())
     }
 
     pub fn load(pkcs8: &[u8]) -> Result<Self> {

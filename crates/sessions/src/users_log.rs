@@ -68,25 +68,45 @@ impl Service {
         name: String,
         token: Token,
     ) -> Result<bool, Refusal> {
-        let claim = self.with_users(move |users| users.claim(&code, &token)).await??;
-        let Some(claim) = claim else { return Ok(false) };
-        let made = self.redeem(claim, name).await;
-        if made.is_err() {
-            self.with_users(move |users| users.release(claim)).await?;
+        let deadline = tokio::time::Instant::now() + DEADLINE;
+        loop {
+            let (code, name, token) = (code.clone(), name.clone(), token.clone());
+            let claim = self.with_users(move |users| users.claim(&code, &token)).await??;
+            let Some(claim) = claim else { return Ok(false) };
+            let made = self.redeem(claim, name, deadline).await;
+            if made.is_err() {
+                self.with_users(move |users| users.release(claim)).await?;
+            }
+            self.users.share().await;
+            if !made.as_ref().is_err_and(|it| it.code == Code::Forbidden) {
+                return made;
+            }
+            // Claims through siblings may have crossed, and all have been given back.
+            tokio::time::sleep(SHORT_PAUSE.mul_f64(fastrand::f64())).await;
+            self.read_claims(deadline).await?;
         }
-        self.users.share().await;
-        made
     }
 
-    async fn redeem(self: &Arc<Self>, claim: Claim, name: String) -> Result<bool, Refusal> {
+    async fn redeem(
+        self: &Arc<Self>,
+        claim: Claim,
+        name: String,
+        deadline: tokio::time::Instant,
+    ) -> Result<bool, Refusal> {
+        self.read_claims(deadline).await?;
+        self.with_users(move |users| users.sign_up(claim, name)).await?
+    }
+
+    /// A whole read that begins once this node's own are stored.
+    async fn read_claims(self: &Arc<Self>, deadline: tokio::time::Instant) -> Result<(), Refusal> {
         let count =
             async { self.users.await_network(DEADLINE).await && self.read_users().await.is_ok() };
-        if !tokio::time::timeout(DEADLINE, count).await.unwrap_or(false) {
-            let problem =
-                "this node cannot learn from the network whether that link has a use left; retry";
-            return Err(Refusal::new(Code::Unavailable, problem));
+        if tokio::time::timeout_at(deadline, count).await.unwrap_or(false) {
+            return Ok(());
         }
-        self.with_users(move |users| users.sign_up(claim, name)).await?
+        let problem =
+            "this node cannot learn from the network whether that link has a use left; retry";
+        Err(Refusal::new(Code::Unavailable, problem))
     }
 
     /// Lets users in on the operator's word.

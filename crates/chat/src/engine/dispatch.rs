@@ -43,6 +43,8 @@ pub struct Pending {
 enum Read {
     /// For what the call has named, and the node [lacks](Failure::Missing).
     Missing,
+    /// Of the account's list of rooms. The call may then lack something in one of those.
+    Rooms,
     /// Of a room that the node follows, before a join. All that comes after it is news, which no clock could tell.
     Look(RoomId),
 }
@@ -113,14 +115,16 @@ impl Engine {
                 self.searches.add(asker, plan, reply, self.model.clock().instant());
                 return Ok(());
             }
-            Err(Failure::Missing(request, _)) if read.is_none() => (*request, Some(Read::Missing)),
+            Err(Failure::Missing(request, _)) if matches!(read, None | Some(Read::Rooms)) => {
+                (*request, Some(Read::Missing))
+            }
             // The account may have joined that room through a sibling just now.
             Err(Failure::Refused(it))
                 if it.code == client::Code::NotFound
                     && read.is_none()
                     && self.model.notes.has_siblings() =>
             {
-                (Request::RefreshBackup, Some(Read::Missing))
+                (Request::RefreshBackup, Some(Read::Rooms))
             }
             Err(failure) => return self.answer(reply, Err(failure)),
         };

@@ -265,7 +265,8 @@ impl Notifier {
         if !model.accounts.is_log_trusted() {
             return Err(Refusal::from(users::Doubt::Unread).into());
         }
-        let key = Vapid::generate()?;
+        let seed = model.host.users().shared_push_seed();
+        let key = seed.as_ref().map_or_else(Vapid::generate, Vapid::derive)?;
         model.host.users().set(None, Subject::PushKey, own(), key.clone())?;
         Ok(self.vapid.insert(Vapid::load(&key)?.into()).clone())
     }

@@ -68,6 +68,16 @@ async fn a_token_works_on_every_sibling_until_any_of_them_revokes_it() {
 }
 
 #[tokio::test]
+async fn siblings_that_make_the_push_key_at_once_make_the_same() {
+    let (_cluster, _dir, nodes) = siblings(&[]).await;
+    let ada = Person::new(&nodes[0], "ada").await;
+    let adas = nodes.each_ref().map(|it| at(&ada, it));
+    join_all(adas.iter().map(|it| it.call("me", json!({})))).await;
+    let keys = join_all(adas.iter().map(|it| it.call("push_key", json!({})))).await;
+    assert!(keys.iter().all(|it| *it == keys[0]), "{keys:?}");
+}
+
+#[tokio::test]
 async fn a_bad_or_foreign_secret_is_refused_and_changes_nothing() {
     let (cluster, dir) = network(&[]).await;
     let [a, b, c] = SIBLINGS.map(|it| cluster.nodes()[it].clone());
@@ -128,6 +138,60 @@ async fn a_removal_changes_the_secret_for_all_but_the_removed() {
         run(&a, &["sibling", "remove", &node.id.to_string()]).await.unwrap();
     }
     assert_eq!(bob.endpoint().siblings().await.unwrap().siblings, []);
+}
+
+#[tokio::test]
+async fn of_two_that_remove_each_other_at_most_one_goes_on() {
+    let (_cluster, dir, [a, b, c]) = siblings(&[]).await;
+    let ada = Person::new(&a, "ada").await;
+    let remove = async |node, other: &Member| {
+        run(node, &["sibling", "remove", &other.id.to_string()]).await.is_ok()
+    };
+    let removed = tokio::join!(remove(&a, &b), remove(&b, &a));
+    assert_ne!(removed, (true, true));
+    let (stays, other) = if removed.1 { (&b, &a) } else { (&a, &b) };
+    eventually(Err(Code::Unavailable), async || is_admitted(&at(&ada, other)).await).await;
+
+    run(stays, &["user", "confirm"]).await.unwrap();
+    let file = secret(stays, dir.path().join("next")).await;
+    for node in [other, &c] {
+        add(node, &file).await.unwrap();
+    }
+    // Once `stays` knows Bob, it has all that `other` has brought.
+    let bob = Person::new(other, "bob").await;
+    for node in [&a, &b, &c] {
+        let listed =
+            async || at(&bob, node).endpoint().siblings().await.map(|it| it.siblings.len());
+        eventually(Some(3), async || listed().await.ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_is_closed_while_its_sibling_is_out_stays_closed() {
+    let (_cluster, dir, [a, _, c]) = siblings(&[]).await;
+    let link = Person::admin(&c).call("sign_up_link", json!({})).await;
+    run(&a, &["sibling", "remove", &c.id.to_string()]).await.unwrap();
+    Person::admin(&a).call("close_sign_ups", json!({})).await;
+    add(&c, &secret(&a, dir.path().join("next")).await).await.unwrap();
+    let fields = json!({ "code": link["code"], "name": "Eve" });
+    assert_eq!(Person::admin(&c).refusal("sign_up", fields).await, Some(Code::Forbidden));
+}
+
+#[tokio::test]
+async fn sign_ups_that_cross_do_not_all_hear_that_the_link_is_used_up() {
+    let (_cluster, _dir, nodes) = siblings(&[]).await;
+    for _ in 0..3 {
+        let link = Person::admin(&nodes[0]).call("sign_up_link", json!({})).await;
+        // So that all know the link, and none has a head start.
+        for node in &nodes {
+            let nameless = json!({ "code": link["code"], "name": "" });
+            assert_eq!(Person::admin(node).refusal("sign_up", nameless).await, Some(Code::Invalid));
+        }
+        let fields = json!({ "code": link["code"], "name": "Bob" });
+        let sign_up = async |node| Person::admin(node).refusal("sign_up", fields.clone()).await;
+        let refusals = join_all(nodes.iter().map(sign_up)).await;
+        assert_eq!(refusals.iter().filter(|it| it.is_none()).count(), 1, "{refusals:?}");
+    }
 }
 
 #[tokio::test]
@@ -227,6 +291,20 @@ async fn a_client_that_moves_on_finds_its_message_its_place_and_what_it_has_decl
     assert_eq!(each(&news["messages"], "text"), ["once", "meanwhile"]);
     assert_eq!([&news["rebuilt"], &news["me"]], [true; 2]);
     bob.sees(&room, &["once", "meanwhile"]).await;
+}
+
+#[tokio::test]
+async fn a_sibling_finds_a_message_in_a_room_that_it_has_yet_to_hear_of() {
+    let (mut cluster, _dir, [a, b, _]) = siblings(&[]).await;
+    let ada = Person::new(&a, "ada").await;
+    for kind in ["private", "public"] {
+        at(&ada, &b).me().await;
+        cluster.pause(SIBLINGS[1]);
+        let room = text(&ada.call("create", json!({ "name": kind, "kind": kind })).await["room"]);
+        let edit = json!({ "room": room, "message": ada.say(&room, "one").await, "text": "two" });
+        cluster.resume(SIBLINGS[1]);
+        assert_eq!(at(&ada, &b).refusal("edit", edit).await, None);
+    }
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use base::{Identity, NodeId, Stamp};
 
 use super::handover::Handover;
 use super::seal::Content;
-use super::{ADMIN, Id, Key, Log, MAX_RECORD, Record, Subject};
+use super::{ADMIN, Id, Key, Log, MAX_RECORD, Record, Sibling, Subject};
 
 /// What a record's length takes in a message, at most.
 const LENGTH: usize = 3;
@@ -39,6 +39,8 @@ pub struct Replica {
     found: Option<BTreeSet<usize>>,
     /// Other nodes' messages. They wait for the read's end, which may show that a node was removed.
     unjudged: Vec<Foreign>,
+    /// The nodes that have written under the present key.
+    writers: BTreeSet<NodeId>,
     /// Those that were read under the present key, by the ids of the next.
     handovers: BTreeMap<Id, Handover>,
     /// The one that this node follows, and whether it has had that stored.
@@ -61,7 +63,8 @@ struct Foreign {
 pub struct Standing {
     /// It has all that the network had stored by then.
     pub whole_at: Stamp,
-    /// It has users from an earlier release's backup, and nothing tells who was revoked since.
+    /// It has users from an earlier release's backup, and nothing tells who was revoked since. Or a sibling
+    /// has removed this node, and revokes under a secret of its own.
     pub is_suspect: bool,
 }
 
@@ -112,6 +115,7 @@ impl Replica {
             unopened: Stamp(0),
             found: Some(BTreeSet::new()),
             unjudged: Vec::new(),
+            writers: BTreeSet::new(),
             handovers: BTreeMap::new(),
             change: None,
             doubt: Some(Doubt::Unread),
@@ -215,6 +219,7 @@ impl Replica {
         if let Some(handover) = content.handover.as_ref().filter(|_| !is_former) {
             self.handovers.insert(handover.next, handover.clone());
         }
+        self.writers.extend(origin.filter(|_| !is_former));
         let was_sibling = |node| self.log.all_siblings().any(|it| it.node == node);
         let is_removed = |node| was_sibling(node) && !self.log.has_sibling(node);
         if is_own {
@@ -327,6 +332,9 @@ impl Replica {
         let is_out = |node| handover.is_sole() || !handover.has_heir(node);
         let out = self.log.siblings().filter(|(_, it)| is_out(it.node)).map(|(id, _)| id);
         Vec::from_iter(out).into_iter().for_each(|id| self.add(&Record::End(id)));
+        // Of two that remove each other, at least one finds both handovers. They must not both go on.
+        self.standing.is_suspect |=
+            self.handovers.values().any(|it| !it.has_heir(self.identity.id()));
         self.change_key(key);
         false
     }
@@ -335,6 +343,13 @@ impl Replica {
     pub fn trial(&self, key: Key) -> Self {
         let standing = Standing { whole_at: key.made, is_suspect: false };
         Self::new(self.identity.clone(), vec![key], standing)
+    }
+
+    /// Those that write to the log of `trial`, though a removal that crossed another has ended them in this copy.
+    pub fn survivors(&self, trial: &Self) -> Vec<Sibling> {
+        let is_other = trial.keys[0].id() != self.keys[0].id();
+        let ended = trial.log.siblings().filter(|(id, _)| is_other && self.log.is_ended(*id));
+        ended.map(|(_, it)| it.clone()).filter(|it| trial.writers.contains(&it.node)).collect()
     }
 
     /// Makes its records part of the log of which `trial` has been read.
@@ -351,7 +366,7 @@ impl Replica {
     fn change_key(&mut self, key: Key) {
         (self.keys, self.found) = (vec![key], Some(BTreeSet::new()));
         (self.due, self.renewing, self.renewed) = Default::default();
-        (self.unjudged, self.handovers, self.change) = Default::default();
+        (self.unjudged, self.writers, self.handovers, self.change) = Default::default();
         // They may have been under the new one.
         self.unopened = Stamp(0);
     }

@@ -88,6 +88,13 @@ impl Key {
         Identity::from_seed(blake3::keyed_hash(&key, &codec::encode(&(user, moves))).into())
     }
 
+    /// The same for the seed of the key of Web Push. Its first bit is clear, so that it is a scalar of P-256.
+    pub fn push_seed(&self) -> [u8; 32] {
+        let mut seed = self.secret.derive("ledgerpost users' push key");
+        seed[0] &= 0x7f;
+        seed
+    }
+
     pub fn seal(&self, content: &Content) -> Vec<u8> {
         self.secret.seal(codec::encode(content))
     }

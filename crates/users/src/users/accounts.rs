@@ -39,6 +39,12 @@ impl Users {
         replica.log.is_shared().then(|| replica.keys[0].first_account(user.id, moves))
     }
 
+    /// The same for the seed of the key of Web Push.
+    pub fn shared_push_seed(&self) -> Option<[u8; 32]> {
+        let replica = &self.state.lock().replica;
+        replica.log.is_shared().then(|| replica.keys[0].push_seed())
+    }
+
     /// Gives a user their first account.
     pub fn add_account(&self, user: &User, key: &Identity) -> Result<(), Refusal> {
         let state = &mut *self.state.lock();

@@ -48,7 +48,8 @@ impl Doubt {
                 retry, or have its operator run `ledgerpost user confirm`"
             }
             Self::Suspect => {
-                "this node's users.json was restored from a backup, moved or edited; \
+                "this node's users.json was restored from a backup, moved or edited, \
+                or a sibling removed it while it removed another; \
                 its operator must check the users, and run `ledgerpost user confirm`"
             }
             Self::Expired => {

@@ -204,6 +204,9 @@ impl Users {
         }
         check_room(trial, state.node)?;
         self.save(state, &[])?;
+        for sibling in state.replica.survivors(trial) {
+            state.replica.add(&Record::Sibling { id: client::Id(crate::random()), sibling });
+        }
         state.replica.join(trial);
         state.publish_admin_token();
         state.merges += 1;

@@ -3,6 +3,7 @@
 //! A sign-up makes a claim, waits until the network has that, reads the log whole, and succeeds only if the
 //! claims do not exceed the link's uses. Of any two that succeed, one has thus counted the other, on whatever disk.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::{NodeId, Stamp};
@@ -166,7 +167,9 @@ impl State {
     }
 
     pub(super) fn close_links(&mut self) {
-        for series in self.open_series() {
+        // A sibling that was removed may be added again.
+        let nodes = BTreeSet::from_iter(self.replica.log.all_siblings().map(|it| it.node));
+        for series in self.series_with(nodes) {
             self.end(series);
         }
         // That series may have been closed long ago, and the network have links of later ones.
@@ -179,8 +182,13 @@ impl State {
 
     /// Those of the links which work: this node's, and its siblings'.
     fn open_series(&self) -> Vec<Id> {
+        self.series_with(self.replica.log.siblings().map(|(_, it)| it.node))
+    }
+
+    /// The present ones of this node, and of these.
+    fn series_with(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Id> {
         let log = &self.replica.log;
-        let others = log.siblings().map(|(_, it)| it.node).filter(|it| *it != self.node);
+        let others = nodes.into_iter().filter(|it| *it != self.node);
         let others = others.filter_map(|node| Some((node, log.admin_tokens(node).next()?.hash)));
         let series = |(node, token)| [self.series_of(node, token), legacy::inherited_links(node)];
         others.chain([(self.node, self.admin_hash)]).flat_map(series).collect()
