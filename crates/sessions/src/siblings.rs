@@ -7,7 +7,7 @@ use base::{Message, NodeId};
 use client::{Code, Refusal};
 use mesh::{Call, Command, Reply};
 use parking_lot::Mutex;
-use users::{Doubt, Key, Siblings, TOPICS, User, Users};
+use users::{Key, Siblings, TOPICS, User, Users};
 
 use super::users_log::start;
 use super::{DEADLINE, Line, Service, too_late};
@@ -89,8 +89,8 @@ impl Service {
         // Until the log has been renewed, the new secret alone rebuilds no node.
         let renewed = self.await_progress(|it| !it.has_letter);
         tokio::time::timeout(DEADLINE, renewed).await.map_err(|_| too_late())?;
-        if self.users.progress().doubt == Some(Doubt::Suspect) {
-            let problem = "a sibling has removed this node meanwhile, so it admits nobody; run `ledgerpost user \
+        if self.users.progress().suspension().is_some() {
+            let problem = "another removal has crossed this one, so this node admits nobody; run `ledgerpost user \
                 confirm` on one node that is to stay, and add the others again with its secret";
             return Err(Refusal::new(Code::Forbidden, problem));
         }
