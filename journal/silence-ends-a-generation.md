@@ -39,6 +39,12 @@ One run for each of three seeds, of about 17,000 requests. The first change is 4
 
 The simulator charges a renewal 1 ms for its hello, half of a handshake. That is a guess, and likely high, since a credential's signatures are remembered.
 
+**Real processes** ran once before and once after the first change, which were release builds with other changes between them too. They had only four cores of a busy machine, with `--faults --cells 16`.
+So a quarter of the nodes failed each time, and the rest were 84% to 90% busy. Failures with a quorum went from 5.2% to 3.2%, and packets from 1.65 to 1.46 times calm, though calm itself rose from 188 to 209. Neither run grew calm, and promise 3 held in both.
+Starts took 28 to 46 s before, and 39 to 50 s after, four of each. **One more start did not end in 150 s.** It did not recur, and was not traced.
+
+Eight real nodes, of which four ran 0.4.0, had all their links 5 s after each of three cuts.
+
 **Each change by itself,** by taking it out. The first four rows are of a network of half the size, with an earlier form of sparing. Each is one run.
 
 | without | failed with a quorum | packets a publish | the machine is under 85% busy after |
@@ -74,7 +80,7 @@ Streams also end most of the links that a cut-off node still loses, since it pol
 - **Fewer resends on a silent link** saved about 2% of the packets, and found a dead peer half a second later. It was not kept.
 - **Leisure for subscribers too** gave 42 for 60. But a store that stays behind would leave one waiting on a dead feed for minutes.
 
-**Wrong guess:** that the handshake was the cost. Waiting for an entry gains more than the keys do.
+**Wrong guess:** that the handshake was the cost. Waiting for an entry gained as much as the keys did.
 
 ## Not mended
 
@@ -89,4 +95,4 @@ A relay among 6,000 stores took about 1.55 s of CPU to pull the directory and li
 | 25% | 17% | 18% | 4% | 8% |
 
 So checking listings only when they are needed would gain 0.4 s at most, where the aim of 0.7 s needs over 1.5 s. It would also let a forged listing shift groups until it is found. It was not built, and nor was linking on demand.
-Untried: sorting the saves, whose cache is 512 KiB; and asking for an entry over a link that exists, since a quarter of a start's handshakes are visits for an introduction.
+Untried: sorting the saves, whose cache is 512 KiB; and asking for an entry over a link that exists, since by estimate a quarter of a start's handshakes are visits for an introduction.
