@@ -47,11 +47,13 @@ The three earlier changes stay for other reasons. The first bounds a steady send
 | Copies that were carried home had no envelope. | They keep it. A record with no room for one counts as following any. |
 | A repeat's count was wrong after a reordering. | The stream remembers where its numbering departs from that below. |
 | Past its memory, a stream released every sender unproven. | A backlog waits, and a live stream ends so that its client resumes. Only IRC and rooms release, and only the heaviest sender. |
-| A slow clock could pause other senders. | Only the first seconds of a backlog pause. |
+| A slow clock could pause other senders. | Only a backlog pauses. |
 
 **One age for a whole line was wrong.** The first try dated a sender's last held message, and took all with smaller keys to be older. After a clock was set back the last key was the oldest message (chatty seed 162). 
 But dating each by itself was worse. A backlog with 700 false names filled the hold at every resume and gave 42 messages in 40 s, which is why a backlog now waits. And readers that left every few seconds never got through a backlog with 50 gaps (seeds 2279 and 54001507).
 So the shortcut is back, for messages that do not look just sent. It can still be wrong if a clock is set back to a wrong time while a reader is in its backlog.
+
+**Each page of a backlog paused for a second**, so that it could go in history's order. On real processes a reader that stayed under 2.5 s then got nothing in 13 resumes. Only a stream's first second pauses now.
 
 **Equal stamps broke a proof.** The first that was under way was known by its stamp, so a later one with the same stamp stood in for it (seed 1001). The proof now needs an earlier stamp.
 

@@ -14,6 +14,9 @@ use crate::wire::cursor::{Cursor, Passed};
 /// A message settles none of its sender's that lie further back.
 const LONGEST_BURST: usize = 1024;
 
+/// So many passed messages are named anew, once their cursor has lost track of them.
+const FEW: usize = 128;
+
 /// Messages are numbered as they come from below.
 pub type Number = u64;
 
@@ -201,6 +204,10 @@ impl Held {
         let (message, sender) = (&entry.message, Sender::of(&entry.message));
         if number <= self.top {
             self.passed.remove(message);
+            let rest = || self.entries.range(..=self.top).map(|it| &it.1.message);
+            if !self.passed.is_named() && rest().nth(FEW).is_none() {
+                self.passed = Passed::of(rest());
+            }
         } else {
             let passed = self.entries.range(self.top + 1..number);
             passed.for_each(|it| self.passed.add(&it.1.message));

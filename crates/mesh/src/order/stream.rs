@@ -37,6 +37,8 @@ pub struct Stream {
     place: Option<Cursor>,
     outset: Stamp,
     opened: Instant,
+    /// A cursor that has passed something is past history's order anyway, and gets no [`PAUSE`].
+    pause_ends: Instant,
     /// How far the lap covers that its cursor was within, if any. It leaves later arrivals to the next.
     lap: Option<Stamp>,
     numbering: Numbering,
@@ -117,6 +119,7 @@ impl Stream {
             place: None,
             outset: Stamp(0),
             opened: now,
+            pause_ends: if recall.is_some() { now } else { now + PAUSE },
             lap: None,
             numbering: Numbering::default(),
             whole: after.is_none().then_some(now),
@@ -364,8 +367,8 @@ impl Stream {
                 (now + GRACE, Look::AT_OUTSET)
             }
             (Some(name), _) if is_at_outset && is_backlog => {
-                if now - self.opened < 2 * PAUSE && !entry.is_proven && !hold.held.has(name) {
-                    hold.paused_until.get_or_insert(now + PAUSE);
+                if now < self.pause_ends && !entry.is_proven && !hold.held.has(name) {
+                    hold.paused_until = Some(self.pause_ends);
                 }
                 (now, if entry.settled > now { Look::AT_OUTSET } else { Look::LATER })
             }
@@ -410,8 +413,8 @@ impl Stream {
         self.place = Some(page.newer.clone());
         let asked = if page.more { self.paced } else { self.paced.take() };
         let Some(hold) = &mut self.hold else { return self.reply(shared, Reply::Page(Ok(page))) };
-        let may_pause = now - self.opened < 2 * PAUSE || hold.is_heavy();
-        hold.paused_until = asked.filter(|_| may_pause).map(|at| (at + DEADLINE).min(now + PAUSE));
+        let until = if hold.is_heavy() { now + PAUSE } else { self.pause_ends };
+        hold.paused_until = asked.map(|at| (at + DEADLINE).min(until));
         hold.page = Some(page);
     }
 

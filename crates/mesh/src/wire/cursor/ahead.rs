@@ -67,8 +67,12 @@ impl Passed {
         self.sum == [0; 16]
     }
 
+    pub fn is_named(&self) -> bool {
+        !self.runs.is_empty() || self.is_empty()
+    }
+
     pub fn add(&mut self, message: &Message) {
-        let is_unnamed = self.runs.is_empty() && !self.is_empty();
+        let is_unnamed = !self.is_named();
         self.change_sum(message, u128::wrapping_add);
         let mut run = Run { after: follows(message), last: print(message.key.id), count: 1 };
         if let Some(earlier) = self.take(|it| it.last == run.after) {
