@@ -53,6 +53,11 @@ The three earlier changes stay for other reasons. The first bounds a steady send
 But dating each by itself was worse. A backlog with 700 false names filled the hold at every resume and gave 42 messages in 40 s, which is why a backlog now waits. And readers that left every few seconds never got through a backlog with 50 gaps (seeds 2279 and 54001507).
 So the shortcut is back, for messages that do not look just sent. It can still be wrong if a clock is set back to a wrong time while a reader is in its backlog.
 
+**A reader needs more than its first page.** Where a page over tiny chapters took 3 s, one that left a second after it was answered never saw a probe end (seed 59). Such a stream now dates its lines first, which takes a round trip each, and the page that finds what a cursor has passed counts as a probe.
+A reader that always leaves with its first page can still stay behind.
+
+**An empty disk is no sign of a first start.** The origin named no predecessor then, and 14 of 80 streams swapped a pair. A real node now never takes itself for new.
+
 **Each page of a backlog paused for a second**, so that it could go in history's order. On real processes a reader that stayed under 2.5 s then got nothing in 13 resumes. Only a stream's first second pauses now.
 
 **Equal stamps broke a proof.** The first that was under way was known by its stamp, so a later one with the same stamp stood in for it (seed 1001). The proof now needs an earlier stamp.

@@ -76,6 +76,8 @@ pub struct Situation<'a> {
     /// It reads only when its user asks, and so cannot sweep.
     pub is_paced: bool,
     pub may_be_behind: bool,
+    /// Its pages take so long that its reader may leave before a probe has ended.
+    pub is_slow: bool,
 }
 
 impl Reading {
@@ -127,10 +129,13 @@ impl Reading {
         // The first that came goes first, so even a reader that stays only for a moment gets on.
         // But one probe can serve all the lines that have been dated.
         let due: Vec<_> = held.unclear().filter(|it| it.due <= now).collect();
-        let first = due.iter().find(|it| it.settled > now && it.looks == Look::OLD);
-        let first = first.or(due.first()).expect("one is due");
+        let spares_probe = |it: &Entry| stream.is_slow && (it.opened.is_some() || it.lap.is_some());
+        let undated =
+            due.iter().find(|it| it.looks == Look::OLD && (it.settled > now || spares_probe(it)));
+        let first = undated.or(due.first()).expect("one is due");
         // Within a lap a probe may list what has been given, and the message's age then tells more.
-        let is_worth_a_look = first.settled > now || self.probes == 1 && !self.has_looked;
+        let is_worth_a_look =
+            undated.is_some() || first.settled > now || self.probes == 1 && !self.has_looked;
         let kind = match first.looks.first().filter(|_| is_worth_a_look) {
             Some(&look) => {
                 let key =

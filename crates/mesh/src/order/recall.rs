@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use base::{Instant, Message, Refusal, Topic};
+use base::{Instant, Map, Message, MessageId, Refusal, Set, Topic};
 
+use super::name::Sender;
 use crate::api::{Command, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
 use crate::wire::cursor::{self, Ahead, Cursor, Passed};
 
@@ -15,12 +16,14 @@ pub struct Recall {
     pub ahead: Box<Ahead>,
     topic: Topic,
     partial: bool,
-    began: Instant,
+    pub began: Instant,
     /// The first page from `behind`, and the messages of all.
     first: Option<Box<Page>>,
     stored: Vec<Message>,
     /// Without them, the reader goes on from `behind`, and gets repeats.
     pub found: Option<Vec<Message>>,
+    /// Some page may have left messages out.
+    is_unsure: bool,
 }
 
 impl Recall {
@@ -28,8 +31,18 @@ impl Recall {
     pub fn take(cursor: &mut Cursor, topic: &Topic, partial: bool) -> Option<Box<Self>> {
         let ahead = cursor.ahead.take().filter(|it| it.can_be_found())?;
         let (behind, topic) = (cursor.clone(), topic.clone());
-        let (began, first, stored, found) = Default::default();
-        Some(Box::new(Self { behind, ahead, topic, partial, began, first, stored, found }))
+        let (began, first, stored, found, is_unsure) = Default::default();
+        Some(Box::new(Self {
+            behind,
+            ahead,
+            topic,
+            partial,
+            began,
+            first,
+            stored,
+            found,
+            is_unsure,
+        }))
     }
 
     pub fn begin(&mut self, now: Instant) -> Command {
@@ -58,6 +71,7 @@ impl Recall {
             Err(_) if self.first.is_some() => return Ok(None),
             page => page?,
         };
+        self.is_unsure |= !page.complete || page.newer.has_broken_lap();
         self.stored.extend_from_slice(&page.messages);
         self.found = self.ahead.passed.find(&self.stored).filter(|_| !page.expired);
         let bytes: usize = self.stored.iter().map(|it| it.payload.len()).sum();
@@ -66,6 +80,21 @@ impl Recall {
         let next = goes_on.then(|| self.read(page.newer.clone(), self.room()));
         self.first.get_or_insert(page);
         Ok(next)
+    }
+
+    /// Those that were found, and before which nothing of their senders was unread when it began.
+    pub fn foremost(&self) -> Set<MessageId> {
+        let found: Set<_> = self.found.iter().flatten().map(|it| it.key.id).collect();
+        let mut others = Map::default();
+        for other in self.stored.iter().filter(|it| !found.contains(&it.key.id)) {
+            let first = others.entry(Sender::of(other)).or_insert(other.key.sent_at);
+            *first = other.key.sent_at.min(*first);
+        }
+        let is_foremost = |it: &&Message| {
+            !self.is_unsure
+                && others.get(&Sender::of(it)).is_none_or(|first| it.key.sent_at < *first)
+        };
+        self.found.iter().flatten().filter(is_foremost).map(|it| it.key.id).collect()
     }
 
     /// The page for a user with these limits, once there is no more to read.

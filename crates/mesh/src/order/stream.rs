@@ -39,6 +39,8 @@ pub struct Stream {
     opened: Instant,
     /// A cursor that has passed something is past history's order anyway, and gets no [`PAUSE`].
     pause_ends: Instant,
+    /// Its first page was.
+    is_slow: bool,
     /// How far the lap covers that its cursor was within, if any. It leaves later arrivals to the next.
     lap: Option<Stamp>,
     numbering: Numbering,
@@ -120,6 +122,7 @@ impl Stream {
             outset: Stamp(0),
             opened: now,
             pause_ends: if recall.is_some() { now } else { now + PAUSE },
+            is_slow: false,
             lap: None,
             numbering: Numbering::default(),
             whole: after.is_none().then_some(now),
@@ -157,12 +160,16 @@ impl Stream {
     /// Holds what it has found, which is a backlog's first page, and has the parts below begin.
     fn on_sought(&mut self, now: Instant, shared: &mut Shared, recall: Recall) {
         let ids = recall.found.iter().flatten().map(|it| it.key.id).collect();
+        let foremost = recall.foremost();
+        self.is_slow = now - recall.began > PAUSE / 2;
         if let Some(found) = recall.found {
             let top = recall.ahead.span.max(found.len() as Number);
             self.hold = Some(Hold::new(top));
             self.begin_at(recall.ahead.place);
             for (number, message) in (1..).zip(found) {
-                let entry = self.entry(now, shared, (number, message), recall.behind.clone(), None);
+                let mut entry =
+                    self.entry(now, shared, (number, message), recall.behind.clone(), None);
+                entry.opened = foremost.contains(&entry.message.key.id).then_some(recall.began);
                 self.add(now, shared, entry, true);
             }
             self.numbering.came = top;
@@ -233,7 +240,10 @@ impl Stream {
             Reply::Again { event, since } => self.on_again(shared, *event, since),
             Reply::Page(Ok(page)) => self.on_page(now, shared, page),
             Reply::Page(Err(_)) if self.paced.is_some() => return Err(reply),
-            Reply::Subscribed(Ok(cursor)) => self.on_subscribed(shared, *cursor),
+            Reply::Subscribed(Ok(cursor)) => {
+                self.is_slow |= self.numbering.came == 0 && now - self.opened > PAUSE / 2;
+                self.on_subscribed(shared, *cursor)
+            }
             // Its user has been told that it is live.
             Reply::Subscribed(Err(_))
                 if let Some(Debt::Found { is_answered: false, .. }) = self.debt.as_deref() =>
@@ -488,6 +498,7 @@ impl Stream {
                 topic: &self.topic,
                 place,
                 is_paced: self.paced.is_some(),
+                is_slow: self.is_slow,
                 may_be_behind: self.whole.is_none() || self.trouble.is_some(),
             };
             hold.held.review();
