@@ -275,6 +275,8 @@ pub struct Setup {
     pub feeds: FeedPolicy,
     /// Every value of earlier [`Output::Save`]s.
     pub saved: Vec<(Vec<u8>, Vec<u8>)>,
+    /// It has surely never run with this key. An empty disk does not show that.
+    pub is_new: bool,
     /// Must differ at every start.
     pub seed: u64,
 }

@@ -159,6 +159,7 @@ impl Launch {
             store,
             feeds: <_>::default(),
             saved,
+            is_new: false,
             seed: u64::from_le_bytes(files::random()),
         };
         let (member, stores) = (setup.credential.is_some(), setup.store.is_some());

@@ -93,6 +93,7 @@ impl Founding {
             }),
             feeds: settings.feeds,
             saved: Vec::new(),
+            is_new: true,
             seed: 0,
         }
     }

@@ -117,6 +117,7 @@ impl Host {
     pub fn start(&mut self, around: Surroundings) -> Result<(), StoreError> {
         let (started, wall) = (self.timeline.now, self.wall(self.timeline.now));
         let mut setup = self.setup.clone();
+        self.setup.is_new = false;
         setup.seed = self.timeline.rng.u64(..);
         setup.saved = self.storage.disk.saved.clone().into_iter().collect();
         if let Some(store) = &mut setup.store {

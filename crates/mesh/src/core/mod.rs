@@ -122,7 +122,7 @@ impl Core {
     pub fn new(setup: Setup, now: Now) -> Self {
         let Setup { identity, charter, .. } = setup;
         let (id, mut saved) = (identity.id(), Saved(setup.saved));
-        let restarted = (!saved.0.is_empty()).then_some(now.instant);
+        let restarted = (!setup.is_new).then_some(now.instant);
         let mut ledger = Ledger::new(
             setup.ledger,
             identity.clone(),

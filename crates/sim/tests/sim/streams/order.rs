@@ -99,6 +99,15 @@ fn a_message_does_not_overtake_a_straggler_from_before_its_node_was_killed() {
     });
 }
 
+#[test]
+fn a_message_does_not_overtake_a_straggler_from_before_its_node_lost_its_disk() {
+    assert_in_order_though_a_spare_is(6 * SECOND, |world, writer| {
+        world.kill(writer);
+        world.swap_disk(writer, <_>::default());
+        world.start(writer);
+    });
+}
+
 /// Takes each read a little late.
 #[derive(Default)]
 struct ReadLate(Vec<(Instant, Input)>);
