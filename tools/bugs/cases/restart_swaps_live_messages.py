@@ -4,9 +4,10 @@ Five stores. One is cut off for 1.2 s from all but the reader's node. Meanwhile 
 Her node is restarted, and can reach that store again, and she sends "2". Her node has forgotten "1", and
 streams whose root is that store get "2" first.
 
---crash kills her node instead of stopping it. --control leaves it running.
+--crash kills her node instead of stopping it. --wipe also removes its data folder. --control leaves it running.
 """
 
+import shutil
 import signal
 import sys
 import time
@@ -39,6 +40,8 @@ def trial(store):
     send(topics, "1")
     if "--control" not in sys.argv:
         writer.stop(signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM)
+        if "--wipe" in sys.argv:
+            shutil.rmtree(writer.folder / "data")
         writer.start()
     block(writer, [])
     send(topics, "2")
