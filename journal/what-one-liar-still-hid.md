@@ -31,3 +31,8 @@ Those bits were once rejected since 0.4.0 fills them at random. But a keeper jud
 **Cost.** Three bytes in a retry's request, and one in each answer. An origin remembers failures for a minute. Beside a keeper of 0.4.0, a cursor may repeat a retry.
 
 **Left.** A stream heeds only its root's marks, and still takes a retry within its own first second for the try that went by. That fits 53007635 and perhaps 53005115, which were not traced further.
+
+## Not a liar's: a resume skipped what had passed a held message
+
+A cursor that cannot name what its stream holds has the text of an earlier place, as beside any store of 0.4.0. The gateway's shared tail took a reader from there to be at the last step with that text.
+Such a cursor now spoils the tail, so those who resume read for themselves. Taking the first such step instead would replay the same bite for ever. `resume_skips_what_passed…`: 20 of 20 resumes missed messages, and now none.

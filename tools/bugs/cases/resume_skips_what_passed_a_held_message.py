@@ -2,7 +2,7 @@
 
 Five stores, one of release 0.4.0, at 40 ms and 5% loss. Three users send bursts for 12 s, so the reader's node often holds one's
 message while another's pass it. Its cursors cannot name the held one, so those events all have the same cursor. Further
-readers resume there through the same node, and are served from the first's stream, after the last of those events.
+readers resume there through the same node, which must not serve them from the first one's stream, after the last of those events.
 
 --control has no old store.
 """

@@ -60,6 +60,8 @@ impl Tail {
         if matches!(cause, Cause::Passed) && self.steps.iter().any(|it| it.cursor == cursor) {
             return;
         }
+        // A reader from before such a step would be taken to have had it.
+        self.is_spoiled |= cursor.hides_progress();
         let mut step = Step { cause, cursor, came: now, weight: 0 };
         if let Cause::Message(delivery) = &step.cause {
             step.weight = delivery.weight + 2 * size_of::<Step>();

@@ -164,6 +164,11 @@ impl Cursor {
         Self { ahead: Some(Ahead { place: place.clone(), passed, span }.into()), ..self.clone() }
     }
 
+    /// Whether its text leaves out that its stream is further on. An earlier place then has the same text.
+    pub fn hides_progress(&self) -> bool {
+        self.ahead.as_ref().is_some_and(|it| !it.can_be_found())
+    }
+
     /// The same as its text gives it.
     pub(crate) fn into_decoded(mut self) -> Self {
         self.ahead.take_if(|it| !it.can_be_found());
@@ -226,6 +231,8 @@ mod tests {
             assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
         }
         let scattered = Passed::of(&messages((2..100).step_by(2)));
-        assert_eq!(behind.with_ahead(&place, scattered, 150).encode(), behind.encode());
+        let unnamed = behind.with_ahead(&place, scattered, 150);
+        assert_eq!(unnamed.encode(), behind.encode());
+        assert!(unnamed.hides_progress() && !behind.hides_progress());
     }
 }
