@@ -60,6 +60,8 @@ pub struct Cursor {
     pub(crate) at_end: bool,
     /// The messages behind it that only one of its keepers had by its mark.
     pub(crate) lone: Digest,
+    /// Release 0.1.0 gave it with a message from one keeper, and had no digest to say so. This is in no text.
+    pub(crate) has_lone_key: bool,
     pub(crate) rewind: Option<Box<Rewind>>,
     /// No message that it has yet to give arrived before this. It only says what cannot have expired.
     pub(crate) unread_since: Stamp,
@@ -115,6 +117,7 @@ impl Cursor {
             lap,
             at_end,
             lone,
+            has_lone_key: false,
             rewind,
             unread_since,
             among_few: None,
@@ -314,6 +317,7 @@ impl Cursor {
             lap,
             at_end,
             lone,
+            has_lone_key: *form == PLAIN && among_few.is_none() && marks.is_lone(),
             rewind,
             unread_since,
             among_few,
@@ -374,6 +378,16 @@ mod tests {
         let (topic, marks) = (TopicId([1; 16]), [(NodeId([2; 32]), Stamp(1 << 40))]);
         let text = Cursor::new(topic, Key::MAX, marks.into_iter().collect()).encode();
         assert_eq!(Cursor::decode(&text, topic).unwrap().marks.since(NodeId([3; 32])), Stamp(0));
+    }
+
+    #[test]
+    fn only_the_first_releases_cursor_from_one_keeper_claims_its_key_without_a_digest() {
+        let claims = |keepers: u8, at_end| {
+            let marks = (1..=keepers).map(|it| (NodeId([it; 32]), Stamp(1 << 40))).collect();
+            let cursor = Cursor { at_end, ..Cursor::new(TopicId([1; 16]), Key::MAX, marks) };
+            Cursor::decode(&cursor.encode(), cursor.topic).unwrap().has_lone_key
+        };
+        assert_eq!([claims(1, false), claims(1, true), claims(2, false)], [true, false, false]);
     }
 
     #[test]

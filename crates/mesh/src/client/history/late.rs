@@ -120,9 +120,10 @@ impl Late {
         had
     }
 
-    /// Finds the messages that `digest` stands for, if they are all that are left, or all that
-    /// one keeper vouches for, or all but one of those. It may also stand for the cursor's `own`.
-    pub fn recall(&mut self, digest: Digest, own: Key) -> Vec<Key> {
+    /// Finds the messages that the digest stands for, if they are all that are left, or all that
+    /// one keeper vouches for, or all but one of those. It may also stand for the cursor's own.
+    pub fn recall(&mut self, cursor: &Cursor) -> Vec<Key> {
+        let (digest, own) = (cursor.lone, cursor.through);
         let matching = |mut keys: Vec<Key>| {
             let rest = digest.without(keys.iter().copied().map(Print::of));
             let rests = [rest, rest.without([Print::of(own)])];
@@ -136,7 +137,7 @@ impl Late {
         let vouched = all.iter().copied().filter(|key| self.vouched.contains_key(key)).collect();
         let recalled = [vouched, all].into_iter().filter_map(matching).max_by_key(Vec::len);
         let recalled = recalled.unwrap_or_default();
-        self.claimed.extend(&recalled);
+        self.claimed.extend(recalled.iter().chain(cursor.has_lone_key.then_some(&own)));
         recalled
     }
 

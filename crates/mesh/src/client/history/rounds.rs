@@ -310,7 +310,7 @@ impl Paging {
     ) -> Step {
         let mut had = late.take_answers(&mut self.from, findings);
         if round.recalled.is_empty() {
-            round.recalled = late.recall(self.from.lone, self.from.through).into();
+            round.recalled = late.recall(&self.from).into();
         }
         had.extend(late.take_claimed(&self.from));
         round.merged.entries.retain(|entry| !had.contains(&entry.0));

@@ -142,9 +142,13 @@ impl Marks {
         self.floor = NonZeroU64::new(self.covered().min(most).0.max(1));
     }
 
+    pub(crate) fn is_lone(&self) -> bool {
+        matches!(self.each[..], [only] if only.name != Name::default())
+    }
+
     /// One keeper's mark may be false, and so covers nothing. Only an earlier cursor can bound it.
     pub(crate) fn doubt_if_lone(&mut self) {
-        if matches!(self.each[..], [only] if only.name != Name::default()) {
+        if self.is_lone() {
             self.hold_at(Stamp(0));
         }
     }
