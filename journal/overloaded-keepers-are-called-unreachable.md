@@ -12,3 +12,6 @@
 **Tests.** `overloaded_keepers_are_called_unreachable`, and `a_refused_subscription_tells_slow_keepers_from_absent_ones`. In that one, 77 and 142 of 200 heard the wrong cause before, at 12 and 30 ms a frame.
 
 **Left.** At 60 and 120 ms a frame, 50 and 167 of 200 still do in the simulator. Their channels have failed by then, and nothing shows the subscriber why.
+
+**With quiet topics.** Past 64 topics a subscription publishes a watcher. Beside slow keepers, up to 99 of 200 are then refused as `Backlogged` and up to 49 as `RelayBusy`. Those name load too, and none of 48 runs said `Unreachable`.
+But beside three dead keepers, 64 heard `Backlogged` in one seed of 24. That is the number of feeds, which probably waited for their turn. It is not traced, and is open.

@@ -44,6 +44,9 @@ That is three hops, and two with the entries that a watcher names as hints. Send
 **Wrong guess.** That a keeper with a link to one of those should always use it. If that store dropped bells, every repeat died there. A test with six such stores among 40 found it, and every fourth try now goes through any neighbour.
 The same test then found that five keepers are too few for the last hop, so half the tries take any store of the cell.
 
+**Left.** That test asked for every bell within 16 s, which its three seeds met by luck. In 7 of 28 seeds, 1 to 3 of about 200 watchers waited 39 or 71 s.
+Those are the times of the fourth tries, so for such a pair the other three seem to end at the same stores. More tries through any neighbour should shorten that, and were not tried.
+
 ## No snooze
 
 By arithmetic, at 40,000 nodes a keeper would ring a subscriber with a live feed 1.1 times a publish, at one bell a minute. A bell and its answer take about seven packets over links.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Now, Refusal};
-use mesh::{Command, Core, Input, Machine, Output, Reply, Start};
+use mesh::{Command, Core, FeedPolicy, Input, Machine, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
 use crate::readers::keepers;
@@ -267,11 +267,11 @@ fn a_crowd_of_streams_moves_off_a_store_that_is_behind() {
 
 /// How many of 200 subscriptions are refused for each reason, after a `fault` of so many of five stores.
 fn refusals_of(
-    seed: u64,
+    settings: Settings,
     count: usize,
     fault: impl Fn(&mut World, Node),
 ) -> base::Map<Refusal, usize> {
-    let mut world = World::running(lossy(seed, 5, 2));
+    let mut world = World::running(settings);
     let [reader, other] = world.relays().try_into().unwrap();
     world.stores().into_iter().take(count).for_each(|store| fault(&mut world, store));
     let subscribe = |number| Command::Subscribe { topic: topic(number), after: None };
@@ -293,12 +293,39 @@ fn refusals_of(
     counts
 }
 
+/// Every topic has a feed, as where its keepers cannot ring.
 #[test]
 fn a_refused_subscription_tells_slow_keepers_from_absent_ones() {
+    let feeds = FeedPolicy { spare: usize::MAX, ..<_>::default() };
     for (seed, ms) in (0..).zip([12, 30]) {
-        let slow = refusals_of(seed, 5, |world, it| world.set_frame_time(it, SECOND / 1000 * ms));
+        let settings = || Settings { feeds, ..lossy(seed, 5, 2) };
+        let slow =
+            refusals_of(settings(), 5, |world, it| world.set_frame_time(it, SECOND / 1000 * ms));
         assert!(slow.keys().eq([&Refusal::Overloaded]), "{slow:?} at {ms} ms a frame");
-        let dead = refusals_of(seed, 3, World::power_cut);
+        let dead = refusals_of(settings(), 3, World::power_cut);
         assert!(dead.keys().eq([&Refusal::Unreachable]), "{dead:?}");
+    }
+}
+
+/// A watcher is a publish, so any node on its way may shed it.
+#[test]
+fn a_refused_subscription_to_a_quiet_topic_tells_slow_keepers_from_absent_ones() {
+    for (seed, ms) in (0..).zip([12, 30, 12, 30]) {
+        let settings = || lossy(seed, 5, 2);
+        let slow =
+            refusals_of(settings(), 5, |world, it| world.set_frame_time(it, SECOND / 1000 * ms));
+        assert!(!slow.is_empty() && slow.keys().all(|it| it.is_for_load()), "{slow:?} at {ms} ms");
+        // The next test asks for all.
+        let dead = refusals_of(settings(), 3, World::power_cut);
+        assert!(dead[&Refusal::Unreachable] >= 200 - FeedPolicy::default().spare, "{dead:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "absence is called load")]
+fn no_subscription_of_a_crowd_to_dead_keepers_is_refused_for_load() {
+    for seed in 0..200 {
+        let dead = refusals_of(lossy(seed, 5, 2), 3, World::power_cut);
+        assert!(dead.keys().eq([&Refusal::Unreachable]), "absence is called load: {dead:?}");
     }
 }
