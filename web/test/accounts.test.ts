@@ -35,6 +35,22 @@ async function signOut(page: Page) {
   await page.getByLabel("Token").waitFor();
 }
 
+for (const isTicked of [true, false]) {
+  const [box, tab] = isTicked ? ["left ticked", "in"] : ["unticked", "out"];
+  test(`with "Remember" ${box}, a new tab is signed ${tab}`, async (t) => {
+    const user = await cluster.addUser(relay, { name: `signed-${tab}` });
+    const page = await visit(t, relay.url);
+    await page.getByLabel("Token").fill(user.token);
+    if (!isTicked) await page.getByLabel("Remember").uncheck();
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await reaches(page, "Live");
+    const other = await page.context().newPage();
+    await other.goto(relay.url);
+    await (isTicked ? reaches(other, "Live") : other.getByLabel("Token").waitFor());
+    assert.equal((await storage(other)).includes(user.token), isTicked);
+  });
+}
+
 test("a sign-out leaves no channel's name, and only the same token brings them back", async (t) => {
   const first = await cluster.addUser(relay, { name: "ada" });
   const page = await openChat(t, SECRET, first);

@@ -94,6 +94,7 @@ impl Ledger {
         }
         state.book.begin_adoption(exchange.sides(&copy.checkpoint).0);
         self.apply(now, id, &copy.checkpoint, true);
+        self.accounts[id].update_limits(&self.config);
         self.save(id);
         Restoring::Saving
     }

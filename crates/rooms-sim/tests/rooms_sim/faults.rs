@@ -111,7 +111,7 @@ fn a_join_by_link_that_races_a_removal_holds_or_is_refused() {
             let cy = Person::new(&town, Node(0), &format!("cy{round}"));
             let (id, link) = (cy.id().await, ada.call("link", json!({ "room": room })).await);
             let removal = async {
-                town.sleep(Duration::from_millis(round * round / 4)).await;
+                town.sleep(Duration::from_millis(round * round / 2)).await;
                 ada.call("remove", target.clone()).await
             };
             match code(join(cy.try_once("join", link), removal).await.0) {

@@ -110,10 +110,17 @@ fn no_revoked_store_brings_an_unsigned_message_in_another_nodes_name() {
 /// The island names a chapter, and takes so many messages of 60 kB there. Returns how many of them a page
 /// and a stream of the rest have, when they meet `hours` later.
 fn saved_from_a_chapter(seed: u64, count: u8, hours: i64) -> [usize; 2] {
-    saved_from_a_chapter_with(seed, count, hours, |_| {})
+    saved_from_a_chapter_with(seed, count, hours, |_| {}, Duration::ZERO)
 }
 
-fn saved_from_a_chapter_with(seed: u64, count: u8, hours: i64, help: fn(&mut World)) -> [usize; 2] {
+/// The page is read right after the `help`, and the stream may be so much `later`.
+fn saved_from_a_chapter_with(
+    seed: u64,
+    count: u8,
+    hours: i64,
+    help: fn(&mut World),
+    later: Duration,
+) -> [usize; 2] {
     let mut settings = lossy(seed, 3);
     settings.log.max_bytes = 400 << 20;
     let (mut world, cut) = with_an_island(settings);
@@ -135,7 +142,9 @@ fn saved_from_a_chapter_with(seed: u64, count: u8, hours: i64, help: fn(&mut Wor
     world.heal(cut);
     world.run_for(90 * SECOND);
     help(&mut world);
-    [world.history(relay, &topic).unwrap().len(), world.events(stream).len()]
+    let paged = world.history(relay, &topic).unwrap().len();
+    world.run_for(later);
+    [paged, world.events(stream).len()]
 }
 
 #[test]
@@ -197,8 +206,7 @@ fn import(world: &mut World) {
         }
         assert_eq!(step(stores[0], records).added, 0, "a second import adds more");
     }
-    // On these lossy wires a stream's last message can take 8 s.
-    world.run_for(15 * SECOND);
+    world.run_for(5 * SECOND);
 }
 
 #[test]
@@ -211,7 +219,8 @@ fn an_import_saves_an_unsigned_message_of_another_node() {
 #[test]
 fn an_import_gives_pages_and_streams_all_of_a_large_chapter_whose_pointer_is_lost() {
     for hours in [0, 25] {
-        assert_eq!(saved_from_a_chapter_with(0, 20, hours, import), [20; 2]);
+        // By docs/guarantees.md, a quiet topic's stream is at worst a minute late. The import waits 5 s of it.
+        assert_eq!(saved_from_a_chapter_with(0, 20, hours, import, 55 * SECOND), [20; 2]);
     }
 }
 

@@ -129,14 +129,37 @@ fn resume_beside(seed: u64, lie: Lie, is_late: bool) -> Duration {
     world.run_for(4 * SECOND);
     world.events(stream).iter().for_each(|it| _ = unread.swap_remove(&it.message.key.id));
     assert_eq!(unread.len(), 0, "{lie:?}, {is_late}");
-    // A message that the root hides would hold up its sender's next.
-    let sealed = std::iter::repeat_with(|| world.seal(writer, world.now(), &topic(0), b"live"));
-    let live = { sealed }.find(|it| !Lie::hides(it.id())).unwrap();
-    let call = world.command(writer, Command::Publish(live.clone()));
-    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
-    world.run_for(SECOND);
-    assert!(world.events(stream).iter().any(|it| it.message.key == live.key()), "{lie:?}");
+    let live = publish_one(&mut world, writer, false);
+    assert!(comes(&mut world, stream, live, SECOND), "{lie:?}, {is_late}");
+    // A message that the root hides holds up its sender's next.
+    let [_, next] = [true, false].map(|is_hidden| publish_one(&mut world, writer, is_hidden));
+    assert!(comes(&mut world, stream, next, 10 * SECOND), "{lie:?}, {is_late}");
     took
+}
+
+/// Publishes a message of the kind that a liar hides, or of the other.
+fn publish_one(world: &mut World, writer: Node, is_hidden: bool) -> MessageId {
+    let sealed = std::iter::repeat_with(|| world.seal(writer, world.now(), &topic(0), b"live"));
+    let record = { sealed }.find(|it| Lie::hides(it.id()) == is_hidden).unwrap();
+    let call = world.command(writer, Command::Publish(record.clone()));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    record.id()
+}
+
+fn comes(world: &mut World, stream: Call, id: MessageId, within: Duration) -> bool {
+    world.run_for(within);
+    world.events(stream).iter().any(|it| it.message.key.id == id)
+}
+
+#[test]
+#[should_panic(expected = "it is held up")]
+fn a_root_that_hides_a_message_does_not_delay_its_senders_next() {
+    let (mut world, reader, [_, writer]) = among(5, 2, Some(Lie::Hides));
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    for _ in 0..10 {
+        let [_, next] = [true, false].map(|is_hidden| publish_one(&mut world, writer, is_hidden));
+        assert!(comes(&mut world, stream, next, SECOND), "it is held up");
+    }
 }
 
 /// The witnesses have yet to confirm up to 10 s of a slow topic, and hundreds of a fast one's messages.

@@ -436,6 +436,18 @@ fn read_often(settings: Settings, most_bytes: usize) {
 
 #[test]
 fn a_subscriber_keeps_up_with_a_topic_that_is_faster_than_any_reading() {
+    assert_keeps_up(900);
+}
+
+/// Each live message is held for its predecessor, which is in the backlog.
+#[test]
+#[should_panic(expected = "it falls behind")]
+fn a_subscriber_keeps_up_with_one_user_who_is_faster_than_any_reading() {
+    assert_keeps_up(1);
+}
+
+/// So many `users` take turns to send 900 messages.
+fn assert_keeps_up(users: u64) {
     let wires = Wires { rtt: SECOND / 2, ..Wires::default() };
     let mut world = World::running(Settings { stores: 3, relays: 2, wires, ..Settings::default() });
     let (writer, reader) = (world.relays()[0], world.relays()[1]);
@@ -446,10 +458,9 @@ fn a_subscriber_keeps_up_with_a_topic_that_is_faster_than_any_reading() {
             let after = after.clone();
             stream = Some(world.command(reader, Command::Subscribe { topic: topic(0), after }));
         }
-        // Each is another user's, since one user's would wait for those in the backlog.
         let record = world.seal(writer, world.now(), &topic(0), &[b'x'; 50_000]);
         sent.push(record.id());
-        let call = Call { session: (step + 1) << Call::USER_SHIFT, number: 0 };
+        let call = Call { session: (step % users + 1) << Call::USER_SHIFT, number: step / users };
         world.inject(
             writer,
             world.now(),
@@ -461,7 +472,7 @@ fn a_subscriber_keeps_up_with_a_topic_that_is_faster_than_any_reading() {
     assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
     let take = |world: &mut World| world.events(stream).into_iter().map(|it| it.message.key.id);
     let mut heard: Vec<_> = take(&mut world).collect();
-    assert!(heard.contains(&sent[800]), "{} of 900", heard.len());
+    assert!(heard.contains(&sent[800]), "it falls behind: {} of 900", heard.len());
     world.run_for(30 * SECOND);
     heard.extend(take(&mut world));
     heard.sort();

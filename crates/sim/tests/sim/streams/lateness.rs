@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::{Instant, Map, Now};
 use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Upstream;
-use mesh::{Command, Core, Frame, Input, Output, Reply};
+use mesh::{Command, Core, FeedPolicy, Frame, Input, Output, Reply};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, lossy, topic};
@@ -50,17 +50,25 @@ enum Late {
     All,
 }
 
-/// A world in which some nodes are `late`, and the count of all nodes' frames of a kind.
+/// A [`late_world`] in which every topic has a feed, as where its keepers cannot ring.
 fn world(
     settings: Settings,
     who: Late,
     late: (Kind, Duration),
     counted: Kind,
 ) -> (World, Arc<AtomicUsize>) {
-    // These are about feeds, which every topic has where its keepers cannot ring.
-    let feeds = mesh::FeedPolicy { spare: usize::MAX, ..settings.feeds };
-    let (mut world, count) =
-        (World::new(Settings { feeds, ..settings }), Arc::<AtomicUsize>::default());
+    let feeds = FeedPolicy { spare: usize::MAX, ..settings.feeds };
+    late_world(Settings { feeds, ..settings }, who, late, counted)
+}
+
+/// A world in which some nodes are `late`, and the count of all nodes' frames of a kind.
+fn late_world(
+    settings: Settings,
+    who: Late,
+    late: (Kind, Duration),
+    counted: Kind,
+) -> (World, Arc<AtomicUsize>) {
+    let (mut world, count) = (World::new(settings), Arc::<AtomicUsize>::default());
     for node in world.nodes() {
         let (late, count) =
             ((who == Late::All || node == root(&world, 0)).then_some(late), count.clone());
@@ -141,11 +149,13 @@ fn a_busy_network_sends_few_tips_and_exposes_a_quiet_root_within_a_minute() {
 }
 
 /// Over `spread`, 16 nodes ask five slow stores for 1,024 streams. They retry those that are refused,
-/// and all must have started after two minutes.
-fn subscribe_at_slow_stores(spread: Duration) {
+/// and all must have started after two minutes. Each node has `spare` feeds for quiet topics.
+fn subscribe_at_slow_stores(spread: Duration, spare: usize) {
     const STREAMS: usize = 1024;
     let asks = |it: &Frame| matches!(it, Frame::Subscribe { from: Upstream::Root { .. }, .. });
-    let (mut world, asked) = world(lossy(1, 5, 16), Late::All, (|_| false, NEVER), asks);
+    let settings =
+        Settings { feeds: FeedPolicy { spare, ..Default::default() }, ..lossy(1, 5, 16) };
+    let (mut world, asked) = late_world(settings, Late::All, (|_| false, NEVER), asks);
     let (stores, relays, began) = (world.stores(), world.relays(), world.now());
     stores.into_iter().for_each(|store| world.set_frame_time(store, SECOND / 100));
     let (mut unasked, mut waiting, mut live) = (Vec::from_iter(0..STREAMS), Map::default(), 0);
@@ -168,10 +178,15 @@ fn subscribe_at_slow_stores(spread: Duration) {
 
 #[test]
 fn a_crowd_that_subscribes_over_forty_seconds_at_slow_stores_gets_all_its_streams() {
-    subscribe_at_slow_stores(40 * SECOND);
+    subscribe_at_slow_stores(40 * SECOND, usize::MAX);
 }
 
 #[test]
 fn a_crowd_that_subscribes_at_once_at_slow_stores_gets_all_its_streams() {
-    subscribe_at_slow_stores(Duration::ZERO);
+    subscribe_at_slow_stores(Duration::ZERO, usize::MAX);
+}
+
+#[test]
+fn a_crowd_at_slow_stores_gets_all_its_streams_without_feeds_too() {
+    [40 * SECOND, Duration::ZERO].into_iter().for_each(|it| subscribe_at_slow_stores(it, 0));
 }

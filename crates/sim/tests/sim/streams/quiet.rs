@@ -210,6 +210,25 @@ fn a_quiet_stream_that_is_cut_off_with_some_of_its_keepers_has_its_message_or_sa
 }
 
 #[test]
+#[should_panic(expected = "it says nothing")]
+fn a_quiet_stream_says_when_all_five_of_its_keepers_are_cut_off() {
+    let mut world = World::running(lean(Settings { cells: Some(4), ..lossy(1, 40, 4) }));
+    let (keepers, mut streams) = (keepers(&world), Vec::new());
+    for reader in world.relays() {
+        // Among so many it is not checked meanwhile.
+        (1..100).for_each(|n| _ = world.subscribe(reader, &topic(n), None).unwrap());
+        streams.push(world.subscribe(reader, &topic(0), None).unwrap());
+    }
+    world.partition(&keepers, Blocks::Both);
+    world.publish(keepers[0], &topic(0), b"over there").unwrap();
+    world.run_for(2 * MINUTE);
+    for stream in streams {
+        assert_eq!(heard(&mut world, stream), []);
+        assert!(is_interrupted(&mut world, stream), "it says nothing");
+    }
+}
+
+#[test]
 fn a_quiet_stream_has_what_came_while_its_node_was_paused() {
     for (seed, minutes) in (1..).zip([1, 5, 30]) {
         let mut world = World::running(lean(lossy(seed, 6, 2)));
