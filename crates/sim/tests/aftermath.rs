@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{Map, MessageId, Set, Topic};
-use mesh::{Call, Command, Notice, Reply, Start};
+use mesh::{Call, Command, FeedPolicy, Notice, Reply, Start};
 use rayon::prelude::*;
 use sim::{Node, Settings, Wires, World};
 
@@ -13,6 +13,8 @@ const NODES: usize = 64;
 const STREAMS: usize = 600;
 /// Requests go to so many of the topics.
 const ACTIVE: usize = 300;
+/// No greater share of the work is put down to checkpoints.
+const MOST_SIGNING: f64 = 0.2;
 
 struct Scene {
     world: World,
@@ -33,8 +35,13 @@ fn topic(number: usize) -> Topic {
 
 impl Scene {
     fn new(seed: u64) -> Self {
+        Self::with(seed, FeedPolicy::default())
+    }
+
+    fn with(seed: u64, feeds: FeedPolicy) -> Self {
         let mut world = World::new(Settings {
             seed,
+            feeds,
             stores: STORES,
             relays: NODES - STORES,
             cells: Some(4),
@@ -112,7 +119,7 @@ impl Scene {
         let figures = fleet.end(began..self.world.now());
         // Links that have been used sign for that minutes later. Each such packet is acknowledged.
         let signing = 2.0 * figures["checkpoint_packets_sent"] / figures["packets_sent"];
-        figures["machine_0_busy_percent"] * (1.0 - signing)
+        figures["machine_0_busy_percent"] * (1.0 - signing.min(MOST_SIGNING))
     }
 
     /// A minute after the `trouble` has ended, requests must be served. After four, no message may be missing.
@@ -176,4 +183,14 @@ fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
         let mut scene = Scene::new(seed);
         scene.assert_serves_after(Scene::pause_a_quarter_of_the_stores).assert_is_as_before();
     });
+}
+
+/// So it is beside keepers of release 0.4.0, which cannot ring.
+#[test]
+#[should_panic(expected = "it is still mending")]
+fn an_overload_ends_after_a_pause_though_every_stream_has_a_feed() {
+    for seed in 3..7 {
+        let mut scene = Scene::with(seed, FeedPolicy { spare: usize::MAX, ..Default::default() });
+        scene.assert_serves_after(Scene::pause_a_quarter_of_the_stores).assert_is_as_before();
+    }
 }
