@@ -1,8 +1,11 @@
 //! A fixed set of fault seeds, and proof that their checkers can fail.
 
+use std::time::Duration;
+
 use checker::Violation;
+use mesh::FeedPolicy;
 use rayon::prelude::*;
-use sim::trial::{Case, Fault, Findings, Options, Sabotage, run};
+use sim::trial::{Case, Fault, Findings, Options, Sabotage, run, run_with_feeds};
 
 #[test]
 fn every_promise_holds_through_every_hard_case() {
@@ -29,9 +32,13 @@ fn every_promise_holds_beside_more_liars() {
     assert!(failed.is_empty(), "{failed:?}");
 }
 
+/// Runs the seed as it draws its feeds, with feeds to spare, and with none.
 fn assert_clean(seed: u64) {
-    let breaches = run(seed, &Options::default()).breaches;
-    assert!(breaches.is_empty(), "{breaches:?}");
+    let lean = FeedPolicy { spare: 0, linger: Duration::from_secs(2) };
+    for feeds in [None, Some(FeedPolicy::default()), Some(lean)] {
+        let breaches = run_with_feeds(seed, &Options::default(), feeds).breaches;
+        assert!(breaches.is_empty(), "{feeds:?}: {breaches:?}");
+    }
 }
 
 #[test]
