@@ -56,6 +56,8 @@ So the shortcut is back, for messages that do not look just sent. It can still b
 **A reader needs more than its first page.** Where a page over tiny chapters took 3 s, one that left a second after it was answered never saw a probe end (seed 59). Such a stream now dates its lines first, which takes a round trip each, and the page that finds what a cursor has passed counts as a probe.
 A reader that always leaves with its first page can still stay behind.
 
+**A message that was held past its page came twice**, in one real stream of 55,000. By reading, the count that guards a repeat took in those that the page had left out. Such messages are now remembered by id. No run has reproduced it.
+
 **An empty disk is no sign of a first start.** The origin named no predecessor then, and 14 of 80 streams swapped a pair. A real node now never takes itself for new.
 
 **Each page of a backlog paused for a second**, so that it could go in history's order. On real processes a reader that stayed under 2.5 s then got nothing in 13 resumes. Only a stream's first second pauses now.

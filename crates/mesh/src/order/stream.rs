@@ -172,7 +172,7 @@ impl Stream {
                 entry.opened = foremost.contains(&entry.message.key.id).then_some(recall.began);
                 self.add(now, shared, entry, true);
             }
-            self.numbering.came = top;
+            (self.numbering.came, self.numbering.paged) = (top, top);
         }
         let (topic, after) = (self.topic.clone(), self.place.clone().expect("it brought one"));
         (self.debt, self.opened) = (Some(Debt::Found { ids, is_answered: false }.into()), now);
@@ -303,8 +303,8 @@ impl Stream {
     fn take(&mut self, now: Instant, shared: &mut Shared, event: Event) -> Option<Event> {
         let (Event { message, cursor }, number) = (event, self.numbering.on_come());
         let before = self.place.replace(cursor.clone()).expect("it has a cursor before a message");
-        if matches!(self.debt.as_deref(), Some(Debt::Found { ids, .. }) if ids.contains(&message.key.id))
-            || self.hold.as_mut().is_some_and(|it| it.held.renumber(&message, number))
+        if self.hold.as_mut().is_some_and(|it| it.held.renumber(&message, number))
+            || matches!(self.debt.as_deref(), Some(Debt::Found { ids, .. }) if ids.contains(&message.key.id))
         {
             return None;
         }
@@ -400,7 +400,8 @@ impl Stream {
 
     /// It is news only to those who have joined since its first try went, so its place is of no account.
     fn on_again(&mut self, shared: &mut Shared, Event { message, cursor }: Event, since: u32) {
-        let (since, number) = (self.numbering.gone_since(since), self.numbering.on_come());
+        let since = self.numbering.gone_since(message.key.id, since);
+        let number = self.numbering.on_come();
         self.place = Some(cursor);
         if let Some(Hold { held, page, .. }) = self.hold.as_deref_mut()
             && (held.renumber(&message, number) || page.is_some())
@@ -420,7 +421,7 @@ impl Stream {
                 page.cursors.push(event.cursor);
             }
         }
-        self.place = Some(page.newer.clone());
+        (self.place, self.numbering.paged) = (Some(page.newer.clone()), self.numbering.came);
         let asked = if page.more { self.paced } else { self.paced.take() };
         let Some(hold) = &mut self.hold else { return self.reply(shared, Reply::Page(Ok(page))) };
         let until = if hold.is_heavy() { now + PAUSE } else { self.pause_ends };
@@ -557,7 +558,10 @@ impl Stream {
                     page.messages.push(message);
                     page.cursors.push(cursor);
                 }
-                None => self.reply(shared, Reply::Event(Event { message, cursor }.into())),
+                None => {
+                    self.numbering.on_event(message.key.id);
+                    self.reply(shared, Reply::Event(Event { message, cursor }.into()));
+                }
             }
         }
         shared.weight -= weight - self.hold.as_ref().map_or(0, |it| it.held.weight);
