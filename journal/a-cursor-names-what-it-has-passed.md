@@ -51,10 +51,10 @@ The three earlier changes stay for other reasons. The first bounds a steady send
 
 **One age for a whole line was wrong.** The first try dated a sender's last held message, and took all with smaller keys to be older. After a clock was set back the last key was the oldest message (chatty seed 162). 
 But dating each by itself was worse. A backlog with 700 false names filled the hold at every resume and gave 42 messages in 40 s, which is why a backlog now waits. And readers that left every few seconds never got through a backlog with 50 gaps (seeds 2279 and 54001507).
-So the shortcut is back, for messages that do not look just sent. It can still be wrong if a clock is set back to a wrong time while a reader is in its backlog.
+So the shortcut is back, for messages that do not look just sent. A clock that was set back to a wrong time then broke it again (chatty seed 160), so it now stops at a pause of 10 s and allows 10 s more. A step back of over 10 s within one unbroken talk can still deceive it.
 
 **A reader needs more than its first page.** Where a page over tiny chapters took 3 s, one that left a second after it was answered never saw a probe end (seed 59). Such a stream now dates its lines first, which takes a round trip each, and the page that finds what a cursor has passed counts as a probe.
-A reader that always leaves with its first page can still stay behind.
+A reader that always leaves with its first page can still stay behind. Of 200 seeds with a liar, 4 ended with one that was late, all beside `HidesAhead`, which makes a page take 3 s. Trusting a broken lap that has three keepers mended none.
 
 **A message that was held past its page came twice**, in one real stream of 55,000. By reading, the count that guards a repeat took in those that the page had left out. Such messages are now remembered by id. No run has reproduced it.
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{Instant, Key, Map, Message, Stamp, Standing};
 
 use super::name::{Name, Sender};
-use super::proof::{GRACE, Look};
+use super::proof::{CLOCK_STEP, GRACE, Look};
 use crate::wire::cursor::{Cursor, Passed};
 
 /// A message settles none of its sender's that lie further back.
@@ -91,10 +91,17 @@ impl Held {
         entry.before.with_ahead(place, passed, self.top.saturating_sub(first) + 1)
     }
 
-    /// The key of the last in `entry`'s line that is [old](Look::OLD), or else its own.
+    /// The key of the last [old](Look::OLD) one that follows `entry` in its line with no long pause, or else its own.
     pub fn last_old(&self, Entry { message, .. }: &Entry) -> Key {
-        let mut line = self.lines[&Sender::of(message)].iter().rev();
-        line.find(|it| self.entries[it.1].looks == Look::OLD).map_or(message.key, |it| *it.0)
+        let (mut last, mut time) = (message.key, message.key.sent_at);
+        for (key, number) in self.lines[&Sender::of(message)].range(message.key..) {
+            if key.sent_at - std::mem::replace(&mut time, key.sent_at) > CLOCK_STEP {
+                break;
+            } else if self.entries[number].looks == Look::OLD {
+                last = *key;
+            }
+        }
+        last
     }
 
     /// Those that hold lines up, in the order that they came.

@@ -18,6 +18,9 @@ use crate::wire::cursor::Cursor;
 
 /// A predecessor that a lost packet has delayed comes within this time, which spares a read.
 pub const GRACE: Duration = Duration::from_secs(1);
+/// One message's age stands for those stamped before it, less this. A clock that was set back further
+/// leaves a longer pause among the stamps, unless they overlap.
+pub const CLOCK_STEP: Duration = Duration::from_secs(10);
 /// Anybody on a message's way can give it a false predecessor. This is all that it costs a stream.
 const READS: Rate = Rate::new(0.5, 24.0);
 /// Of all streams at once.
@@ -52,8 +55,8 @@ enum Kind {
     Sweep,
     /// For a stream that is far from that end: what has it yet to read?
     Probe(Call),
-    /// A page that ends at this message.
-    Look(Call, Look, Key),
+    /// For the message with the first key, a page that ends at the second.
+    Look(Call, Look, Key, Key),
 }
 
 #[derive(Default)]
@@ -141,7 +144,8 @@ impl Reading {
                 let key =
                     if look == Look::DateLine { held.last_old(first) } else { first.message.key };
                 let limit = if let Look::Back(limit) = look { limit } else { 1 };
-                Kind::Look(ask(Start::Before(Cursor::at(stream.topic.id(), key)), limit), look, key)
+                let page = ask(Start::Before(Cursor::at(stream.topic.id(), key)), limit);
+                Kind::Look(page, look, first.message.key, key)
             }
             None if stream.is_paced || stream.may_be_behind && self.probes < PROBES.len() => {
                 Kind::Probe(ask(
@@ -179,8 +183,8 @@ impl Reading {
         page: Option<&Page>,
     ) -> Option<Instant> {
         let (kind, began) = self.under_way.take()?;
-        if let Kind::Look(_, look, key) = kind {
-            take_look(now, held, (look, key), page);
+        if let Kind::Look(_, look, first, key) = kind {
+            take_look(now, held, (look, first, key), page);
             return None;
         }
         // Any three keepers have each acknowledged message between them.
@@ -224,7 +228,12 @@ fn take_probe(held: &mut Held, began: Instant, page: &Page) -> bool {
 }
 
 /// Takes the `page` that ends at `key`.
-fn take_look(now: Instant, held: &mut Held, (look, key): (Look, Key), page: Option<&Page>) {
+fn take_look(
+    now: Instant,
+    held: &mut Held,
+    (look, first, key): (Look, Key, Key),
+    page: Option<&Page>,
+) {
     // The next read may miss what only one keeper has.
     let stored = page.filter(|it| !it.newer.has_lone()).into_iter().flat_map(|it| &it.messages);
     let stored = stored.map(|it| (it.key.id, it)).collect();
@@ -242,12 +251,12 @@ fn take_look(now: Instant, held: &mut Held, (look, key): (Look, Key), page: Opti
             (it.settled, it.due) = (it.settled.min(now), it.due.min(now));
         }
         let is_in_line = it.looks == Look::OLD && Some(Sender::of(&it.message)) == line;
-        if it.message.key != key && !(look == Look::DateLine && is_in_line && it.message.key < key)
-        {
+        if it.message.key != key && !(is_in_line && (first..key).contains(&it.message.key)) {
             return;
         }
         if let Some((age, clock)) = dated {
-            let longest = DEADLINE * u32::from(is_open(&it.message));
+            let longest = DEADLINE * u32::from(is_open(&it.message))
+                + CLOCK_STEP * u32::from(it.message.key != key);
             it.settled = it.settled.min(now + longest - age);
             it.is_proven |= Some(clock + longest - age) <= it.lap;
         }

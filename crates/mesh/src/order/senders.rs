@@ -57,6 +57,8 @@ struct Sender {
     last: Option<Acknowledged>,
     /// When the latest acknowledgement came, and the greatest key of any.
     acknowledged: Option<(Instant, Key)>,
+    /// The last try has the number `tangled`.
+    is_tangled: bool,
     /// The key of the last try, and when it began.
     tried: Option<(Key, Instant)>,
     /// The last retry that came after other tries. Readers may get the copy of its first, which names
@@ -128,7 +130,8 @@ impl Senders {
         sender.has_chapters |= has_chapters;
         let mut predecessor = sender.predecessor(now, (key, is_retry), self.restarted);
         let tried = sender.tried.replace((key, now)).map(|it| it.0);
-        if is_retry && tried != Some(key) {
+        sender.is_tangled = is_retry && (tried != Some(key) || sender.is_tangled);
+        if sender.is_tangled {
             sender.tangled = number;
             // It follows only earlier messages, and stands for none.
             if !sender.open.is_empty() && sender.open.values().all(|it| it.0.sent_at > key.sent_at)
@@ -405,6 +408,7 @@ mod tests {
         assert_eq!(publish(2, true, true), after(Some(1), answered));
         assert_eq!(publish(3, false, false), after(Some(2), answered));
         assert_eq!(publish(4, false, true), after(Some(2), answered));
+        assert_eq!(publish(3, true, false), after(None, answered));
         assert_eq!(publish(3, true, true), after(None, answered));
         assert_eq!(publish(5, false, false), after(None, answered));
         assert_eq!(publish(6, false, true), after(None, answered));

@@ -40,7 +40,7 @@ pub(super) struct Reader {
     pub whims: u8,
     /// The last of its streams that gave each message.
     pub streamed: Map<MessageId, Call>,
-    /// What those gave, less repeats and what was sent before the first began.
+    /// What those gave, less repeats, what may have expired, and what was sent before the first began.
     pub news: Set<MessageId>,
     /// When it was last told that messages may have expired unread.
     pub warned: Instant,
@@ -99,7 +99,9 @@ impl Channel {
         findings: &mut Findings,
     ) {
         let Reader { seen, excused, streamed, news, .. } = &mut self.readers[reader];
-        if !seen.contains(&id) && !excused.contains(&id) {
+        // One that has expired can come back, long after its sender's next.
+        let is_owed = self.sent.get(&id).is_some_and(|until| at < *until);
+        if is_owed && !seen.contains(&id) && !excused.contains(&id) {
             news.insert(id);
         }
         if let Some(last) = streamed.insert(id, stream)
