@@ -282,7 +282,9 @@ fn tell(
 /// that knew of that may have been lost while the account was out of the room, and no cursor would show it now.
 fn may_be_from_earlier_stay(view: View, kept: &Kept) -> bool {
     let (me, joined) = (view.asker.account, view.account().rooms[&kept.room].at);
-    view.accounts.has_past(me)
+    // A file of 0.3.0 has its arrivals made at the upgrade, after all that it holds.
+    kept.message.published < joined
+        && view.accounts.has_past(me)
         && view.messages.may_predate_start(&kept.message)
         && view
             .timeline
