@@ -10,7 +10,7 @@ The table is to be of the main job, so it takes 250 machines of four cores. Four
 The program was c5215707 with the first form of 13d562e2, built with `--profile dist`. So it has the hold for order, the new hedging and the links' generations. It lacks the later mends of the hold, and 58dd5201.
 No node of this load is known to have used bells, which begin at 64 topics. One network served the calm load, the cut and the stress load, in that order, once each.
 
-**The hosts took 15% of the median machine, and up to 56%.** 0.4.0 did not run on these machines, so where this run is worse than that one, it may be the machines or a regression.
+**The hosts took 15% of the median machine, and in calm up to 56%.** 0.4.0 did not run on these machines, so where this run is worse than that one, it may be the machines or a regression.
 
 | phase | limit | half the machines | 90% | the last | up to the 90%: computing, sending, disk, others, stolen, idle | why the last tenth was last |
 |---|---|---|---|---|---|---|
@@ -60,12 +60,12 @@ The median machine's users had a publish p99 of 396 ms in calm, and nine in ten 
 | 120,000 | 110,000 | 4% | 89% |
 | 200,000 | 131,000 | 30% | 90% |
 
-It does not collapse, and had answered nearly all 4 s after the load. A publish took 18.6 packets, at 300 µs each. With only the 9 of the publish and its delivery, the cores that the hosts left would carry about 325,000 a second.
+It does not collapse, and had answered nearly all 4 s after the load. Eight deliveries came only after the lab's deadline, and 291 subscriptions were not live at its start. A publish took 18.6 packets, at 300 µs each. With only the 9 of the publish and its delivery, the cores that the hosts left would carry about 325,000 a second.
 
 ## What it showed
 
 - **A cut is still not contained.** The links' generations took a third off the handshakes, and pages took more than that back. Refusals peaked 14 s after the heal, and had not ended 36 s after it. The simulator's tenfold gain in failures does not show.
-- **The cut broke promises.** About 704 deliveries, by a sample, had not come when their drivers gave up, and 40,511 came only after the lab's deadline. Three of 227,197 compared checkpoints disagreed after 10 s, and 134,006 could not be observed. 143 requests of sybils got no answer. No honest link was throttled.
+- **The cut broke promises.** About 704 deliveries, by a sample, had not come when their drivers gave up, and 40,511 came only after the lab's deadline. Three of 227,197 compared checkpoints disagreed after 10 s, 134,006 could not be observed, and 683,673 were left out of the sample. 143 requests of sybils got no answer. No honest link was throttled.
 - **The lab disturbs the heal.** Answers fell by a half at 25 s and by up to a third at 33 to 36 s, which is when it reads all ledgers. It should read a sample of the links.
 - Fewer second copies saved 14 packets in calm, as the simulator said. Whether that cost latency cannot be told from this run.
 - The calm delivery p99 is near the 10 s for which a failed publish holds its sender's next. The lab has one sender for each node, so 0.29% of failures could do that. This is a guess.
@@ -80,4 +80,4 @@ Machines were not idle for long, but neither were they full in calm: the tail be
 
 1. Run 0.4.0 and main in turn on one set of machines, before any more tuning. Fifty would show whether the hold or the hedging is a regression.
 2. Give each machine less to do. Deliveries, pages and their acknowledgements are two thirds of the packets, and our own code is nearly half of a packet's price.
-3. After a cut, streams' reads and subscriptions are most of the extra work. Feeds must be dropped and not moved, which is [not built](a-quiet-topic-has-no-feed.md).
+3. After a cut, reads and subscriptions are 27 of the 70 extra packets, and acknowledgements and resends another 26. Feeds must be dropped and not moved, which is [not built](a-quiet-topic-has-no-feed.md).

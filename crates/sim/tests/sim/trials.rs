@@ -25,9 +25,9 @@ fn every_promise_holds_through_every_hard_case() {
 const RESTLESS: u64 = 59;
 
 #[test]
-#[should_panic(expected = "{NotDelivered")]
+#[should_panic(expected = "it breaks [NotDelivered]")]
 fn a_reader_that_leaves_soon_after_each_slow_page_catches_up() {
-    assert_clean(RESTLESS);
+    assert_no_breach(run(RESTLESS, &Options::default()));
 }
 
 /// Only one seed in eight has a liar, so the set above has few. Most of these have one.
@@ -121,7 +121,7 @@ fn chatty_senders_keep_their_order_beside_wrong_clocks_and_overlapping_faults() 
 const SLOW_POLLER: u64 = 181;
 
 #[test]
-#[should_panic(expected = "{HoleInCursor")]
+#[should_panic(expected = "it breaks [HoleInCursor]")]
 fn a_reader_of_small_pages_over_chapters_catches_up_with_chatty_senders() {
     assert_clean_if_chatty(SLOW_POLLER);
 }
@@ -129,8 +129,13 @@ fn a_reader_of_small_pages_over_chapters_catches_up_with_chatty_senders() {
 fn assert_clean_if_chatty(seed: u64) {
     use Fault::*;
     let faults = vec![Clock, Kill, Stop, Pause, Partition, PartialPartition, LossBurst];
-    let breaches = run(seed, &Options { faults, chatty: true, ..Options::default() }).breaches;
-    assert!(breaches.is_empty(), "seed {seed}: {breaches:?}");
+    println!("seed {seed}");
+    assert_no_breach(run(seed, &Options { faults, chatty: true, ..Options::default() }));
+}
+
+/// It names every kind, so that an open bug hides no other.
+fn assert_no_breach(Findings { breaches, .. }: Findings) {
+    assert!(breaches.is_empty(), "it breaks {:?}: {breaches:?}", Vec::from_iter(breaches.keys()));
 }
 
 #[test]
