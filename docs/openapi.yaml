@@ -1224,9 +1224,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [series]
+                required: [series, days]
                 properties:
                   series: { type: array, items: { $ref: "#/components/schemas/Series" } }
+                  days:
+                    type: object
+                    description: The bytes of the last 62 days by date in UTC, each with ran_ms, how long the node ran.
+                    additionalProperties: { $ref: "#/components/schemas/Counts" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/leave:
@@ -1681,6 +1685,14 @@ components:
         budgets: { $ref: "#/components/schemas/Budgets" }
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
         siblings: { $ref: "#/components/schemas/Siblings" }
+        bill:
+          type: object
+          description: This month's bytes, as given_to_nodes, given_to_users, taken_from_nodes and taken_from_users.
+          required: [month, so_far, projected]
+          properties:
+            month: { type: string }
+            so_far: { $ref: "#/components/schemas/Counts" }
+            projected: { oneOf: [{ $ref: "#/components/schemas/Counts" }, { type: "null" }] }
         revocations_owed: { type: boolean, description: "The network has yet to store the revocation of some token." }
         users_restored: { type: boolean, description: "Users are kept out until the operator confirms them, since a revocation may be missing." }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }

@@ -129,6 +129,7 @@ impl Transport {
         // In every protocol the client speaks first. Until then it needs no buffers.
         tokio::time::timeout(SILENCE_TIMEOUT, tcp.readable()).await??;
         Box::pin(seat.await_hearing()).await;
+        let tcp = meter::metered(tcp);
         let tcp = match self.tls {
             None => Either::Left(tcp),
             Some(tls) => {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use meter::Metered;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
@@ -20,7 +20,7 @@ use crate::workers::Placement;
 /// How long a client has to finish sending and close its own end.
 const LINGER: Duration = Duration::from_secs(2);
 
-pub type Tcp = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Tcp = Either<Metered, Box<TlsStream<Metered>>>;
 
 /// `None` only while it is dropped.
 pub struct Socket(Option<Open>);

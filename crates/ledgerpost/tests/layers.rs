@@ -6,7 +6,7 @@ use std::path::Path;
 
 /// Each crate may depend only on those of earlier rows.
 const LAYERS: &[&[&str]] = &[
-    &["base", "durable", "client"],
+    &["base", "durable", "client", "meter"],
     &["clock", "ledger", "membership", "store"],
     &["replica", "rooms"],
     &["mesh"],

@@ -130,6 +130,7 @@ impl Shell {
         self.handle(Input::Stop);
         self.disk.submit();
         self.transport.shut_down(self.clock.instant());
+        self.api.iter().for_each(|api| *api.traffic.lock() = *self.transport.traffic());
         Ok(())
     }
 

@@ -61,7 +61,8 @@ pub async fn post(url: &Url, mut request: Request<Bytes>, allowed: Vec<IpNet>) -
     let exchange = async {
         let owned = url.clone();
         let tcp = connect(tokio::task::spawn_blocking(move || resolve(&owned, &allowed)).await??);
-        let (input, output) = tcp.await.context("cannot connect")?.into_split();
+        let (input, output) =
+            tokio::io::split(meter::metered(tcp.await.context("cannot connect")?));
         let stream = match (url.scheme(), tokio::io::join(input.take(MAX_READ), output)) {
             ("http", tcp) => Either::Left(tcp),
             (_, tcp) => {

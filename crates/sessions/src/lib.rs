@@ -15,10 +15,11 @@
 //! | `charges`, `brake`, `screening` | what a request costs, when it must wait, and what is left out |
 //! | `users_log` | the users' log, kept in the network |
 //! | `siblings` | the other nodes that serve those users |
-//! | `activity` | the console's history of the node's work |
+//! | `activity`, `bill` | the history of the node's work, and of its bytes |
 //! | `config`, `host`, [`json`] | settings, the node around, and the shapes of answers |
 
 mod activity;
+mod bill;
 mod brake;
 mod charges;
 pub mod clock;
@@ -69,6 +70,7 @@ pub use session::{Outcome, REQUEST_COST, Session};
 pub use switch::{Line, Switch};
 
 use activity::{Activity, SAMPLE_INTERVAL, Work};
+use bill::{Bill, Bytes};
 use clock::{Stamper, Steps};
 use hub::Hub;
 use key_log::Keys;
@@ -96,6 +98,7 @@ pub struct Service {
     pub users: Users,
     pub switch: Arc<Switch>,
     pub activity: Mutex<Activity>,
+    pub bill: Bill,
     pub blocked: Arc<ArcSwap<Blocked>>,
     pub trails: Arc<Trails>,
     pub hub: Hub,
@@ -147,6 +150,8 @@ impl Service {
         let users_log = UsersLog::new(&host)?;
         let trails = Trails::open(host.data.join(trails::FOLDER))?;
         let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE))?;
+        let bill = (!is_throwaway).then(|| data.join(bill::FILE));
+        let bill = Bill::open(bill, clock::now().instant, Bytes::counted(&(host.traffic)()));
         let max_backlog = users::bytes(config.users.max_backlog);
         let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
         let switch =
@@ -164,6 +169,7 @@ impl Service {
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
             switch,
             activity: Mutex::default(),
+            bill,
             tries: Mutex::default(),
             stamper: Stamper::default(),
             steps: Steps::default(),
@@ -187,6 +193,7 @@ impl Service {
             self.clone().keep_users_log(),
             self.clone().follow_siblings(),
             self.clone().save_topic_times(),
+            self.clone().save_bill(),
             self.clone().keep_users_file(),
             self.clone().roll_usage()
         );
@@ -196,6 +203,8 @@ impl Service {
     pub fn close(&self) {
         self.users.close();
         self.trails.save();
+        self.sample_bill();
+        self.bill.save();
         self.hub.shown.save(clock::wall_clock());
     }
 
@@ -222,6 +231,19 @@ impl Service {
             _ = tokio::task::spawn_blocking(move || service.hub.shown.save(clock::wall_clock()))
                 .await;
             tokio::time::sleep(SAVE_PAUSE).await;
+        }
+    }
+
+    fn sample_bill(&self) {
+        self.bill.sample(|| (clock::now(), Bytes::counted(&(self.traffic)())));
+    }
+
+    async fn save_bill(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(bill::SAVE_INTERVAL).await;
+            self.sample_bill();
+            let service = self.clone();
+            _ = tokio::task::spawn_blocking(move || service.bill.save()).await;
         }
     }
 
@@ -291,6 +313,8 @@ impl Service {
                 report["counters"][name] = value.clone();
             }
         }
+        self.sample_bill();
+        report["bill"] = serde_json::json!(self.bill.month(clock::wall_clock()));
         report["api"] = serde_json::json!(Usage {
             connections: self.pools.connections.used(),
             sessions: self.switch.sessions(),

@@ -44,7 +44,10 @@ pub async fn operators(admin: Admin) -> Result<Json<ledger::Operators>> {
 }
 
 pub async fn activity(admin: Admin) -> Result<Json<Value>> {
-    Ok(Json(json!(*admin.service()?.activity.lock())))
+    let service = admin.service()?;
+    let mut activity = json!(*service.activity.lock());
+    activity["days"] = json!(service.bill.days(sessions::clock::wall_clock()));
+    Ok(Json(activity))
 }
 
 pub async fn leave(admin: Admin) -> Result<(StatusCode, Json<Value>)> {

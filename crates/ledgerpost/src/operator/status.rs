@@ -96,6 +96,25 @@ fn versions(status: &Status) -> Option<String> {
     Some(all["own"].as_str()?.to_owned() + &peers.chain(able).collect::<String>())
 }
 
+/// All the bytes of this month, given and taken. A node of 0.4.0 does not say.
+fn bill(status: &Status) -> Option<[(&'static str, String); 2]> {
+    let bill = status.other.get("bill")?;
+    let line = |way: &str| {
+        let parts = |of: &str| {
+            let part = |whom: &str| Some(bill[of][format!("{way}_{whom}")].as_u64()? as f64 / 1e9);
+            part("nodes").zip(part("users"))
+        };
+        let (nodes, users) = parts("so_far")?;
+        let projected = parts("projected").map_or_else(
+            || "a projection needs an hour's run".into(),
+            |(nodes, users)| format!("{:.1} GB by its end", nodes + users),
+        );
+        let (all, month) = (nodes + users, bill["month"].as_str()?);
+        Some(format!("{all:.3} GB in {month} (nodes {nodes:.3}, users {users:.3}); {projected}"))
+    };
+    Some([("given", line("given_to")?), ("taken", line("taken_from")?)])
+}
+
 /// The health check makes an idle node find out whether it is cut off.
 pub async fn tested(endpoint: &Endpoint) -> Result<Status> {
     match endpoint.health().await {
@@ -153,7 +172,7 @@ pub async fn run(args: Args) -> Result<()> {
         ("publishes", counts(&publishes)),
         ("history pages", counts(&[("pages_answered", "answered"), ("pages_refused", "refused")])),
         ("work", counts(&work)),
-        ("traffic", format!("{sent} sent, {received} received")),
+        ("traffic", format!("{sent} sent to nodes, {received} received")),
     ];
     let budgets = status.other.get("budgets").and_then(|it| Budgets::deserialize(it).ok());
     let budget = budgets.map(|Budgets { traffic, upkeep_bytes, .. }| {
@@ -170,6 +189,7 @@ pub async fn run(args: Args) -> Result<()> {
     let refused = limited(&status).map(|it| [("limited", it.reason), ("remedy", it.remedy)]);
     let (node, totals) =
         (node.into_iter().chain(refused.into_iter().flatten()), totals.into_iter().chain(budget));
+    let totals = totals.chain(bill(&status).into_iter().flatten());
     print::fields(node.chain(store.iter().flat_map(Store::rows)).chain(totals))?;
     ensure!(status.not_ready.is_none(), "the node is not ready");
     Ok(())

@@ -62,3 +62,37 @@ fn the_metrics_token_reads_only_the_metrics_and_ends_with_the_admin_token() {
         .await_output(&at(0, "metrics-token"), |it| it != old && code("GET /metrics", it) == "200");
     assert_eq!([old, new].map(|it| code("GET /metrics", &it)), ["401", "200"]);
 }
+
+#[test]
+fn the_bill_has_what_users_were_sent_and_outlasts_a_restart() {
+    let mut network = Network::running();
+    let bill = |network: &Network| {
+        let [days, token] = ["GET /v1/activity", &network.read("n0/admin.token")].map(String::from);
+        // A status brings the days up to date. They are summed, since a month may end meanwhile.
+        network.await_ready(0);
+        let answer = request(network, &days, &token);
+        let body: Value = serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+        ["given_to_users", "taken_from_users", "given_to_nodes", "taken_from_nodes"].map(|name| {
+            let days = body["days"].as_object().unwrap().values();
+            days.map(|day| day[name].as_u64().unwrap()).sum::<u64>()
+        })
+    };
+    let before = bill(&network);
+    let pages: usize = (0..50).map(|_| request(&network, "GET /assets/chat.js", "").len()).sum();
+    let after = bill(&network);
+    // The rest are the answers to `bill` itself.
+    let rest = (after[0] - before[0]).checked_sub(pages as u64).unwrap();
+    assert!(rest < pages as u64 / 10, "{rest} bytes beside {pages}");
+    assert!(after[1] > before[1] && after[2] > 0 && after[3] > 0, "{after:?}");
+
+    let mut node = network.running.remove(&0).unwrap();
+    succeed(Command::new("kill").arg(node.0.id().to_string()));
+    assert!(node.0.wait().unwrap().success());
+    network.start(0);
+    let restarted = bill(&network);
+    assert!(after.iter().zip(restarted).all(|(&old, new)| new >= old), "{after:?} {restarted:?}");
+    let status = network.await_output(&at(0, "status"), |_| true);
+    assert!(status.contains(" GB in ") && status.contains("needs an hour's run"), "{status}");
+    let metrics = request(&network, "GET /metrics", &network.read("n0/admin.token"));
+    assert!(metrics.contains("\nledgerpost_bill_so_far_given_to_users "));
+}
