@@ -363,6 +363,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 ## Web pages
 
 - [The pages are built into the program, with no framework](web-pages.md)
+- [Markdown, names without ids, and no first topic](markdown-and-names.md)
+- [Counting an operator's bytes](the-bill.md)
 - [Only a receipt settles a message](an-echo-is-no-receipt.md)
 - [Unsent messages outlast a reload](unsent-messages.md)
 - [A sign-out leaves only an encrypted list of channels](what-a-sign-out-leaves.md)

@@ -64,7 +64,7 @@ test("a sign-out leaves no channel's name, and only the same token brings them b
 
   await cluster.revokeUser(relay, "ada");
   await signIn(page, await cluster.addUser(relay, { name: "ada" }));
-  assert.deepEqual(await joined(page), ["lobby"]);
+  assert.deepEqual(await joined(page), []);
   assert.doesNotMatch(await storage(page), /private/);
 });
 
@@ -72,7 +72,7 @@ test("a new account of the same name gets nothing, though the first never signed
   const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "bob" }));
   await cluster.revokeUser(relay, "bob");
   await signIn(page, await cluster.addUser(relay, { name: "bob" }));
-  assert.deepEqual(await joined(page), ["lobby"]);
+  assert.deepEqual(await joined(page), []);
 });
 
 test("a page that came over plain HTTP seals the channels too", async (t) => {
@@ -133,7 +133,7 @@ test("a channel that finds no room in the storage is refused, and no other opens
   await fillStorage(page);
   await join(page, `another ${SECRET}`);
   assert.equal(await page.locator("h1").textContent(), SECRET);
-  const joiner = page.getByLabel("Join a channel");
+  const joiner = page.getByLabel("Join a topic");
   assert.match(await joiner.evaluate((it: HTMLInputElement) => it.validationMessage), /is full/);
 });
 

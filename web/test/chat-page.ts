@@ -15,7 +15,7 @@ export async function openChat(
   user: Endpoint,
   options?: BrowserContextOptions,
 ) {
-  const page = await visit(t, linkFor(user), options);
+  const page = await visit(t, `${linkFor(user)}&topic=lobby`, options);
   await composer(page).waitFor();
   await join(page, topic);
   return page;

@@ -42,6 +42,13 @@ test("work done before the page opens is on its chart", async (t) => {
   await assertFitsWidth(page);
 });
 
+test("the console has this month's bytes, with those sent to users", async (t) => {
+  const page = await visit(t, link, PHONE);
+  await page.getByText(/^Given in \d{4}-\d\d$/).waitFor();
+  await page.locator(".day-bar .send").first().waitFor({ state: "attached" });
+  await assertFitsWidth(page);
+});
+
 test("an exported statement verifies offline", async (t) => {
   await eventually(async () => {
     assert((await new Admin(store).peers()).find(({ id }) => id === relay.id)?.checkpoint);

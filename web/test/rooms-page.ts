@@ -49,7 +49,7 @@ export async function startNetwork(...flags: string[]) {
     const user = await cluster.addUser(node, { name: `user${++users}` });
     const api = await connect(t, user);
     await api.call("rename", { name });
-    const page = await visit(t, linkFor(user), options);
+    const page = await visit(t, `${linkFor(user)}&topic=lobby`, options);
     await reaches(page, "Live");
     return { page, api, user, id: (await api.call("me", {})).account };
   }

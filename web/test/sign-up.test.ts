@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { visit } from "./browser.ts";
-import { composer, reaches } from "./chat-page.ts";
+import { reaches } from "./chat-page.ts";
 import { eventually } from "./cluster.ts";
 import { connect, startNetwork } from "./rooms-page.ts";
 
@@ -56,7 +56,7 @@ test("after a sign-up a new tab is not an earlier user's", async (t) => {
   await reaches(page, "Live");
   const tab = await page.context().newPage();
   await tab.goto(store.url);
-  await tab.getByLabel("Token").or(composer(tab)).waitFor();
+  await tab.getByLabel("Token").or(tab.getByText("Welcome, Guest")).waitFor();
   await eventually(async () =>
     assert.equal(await tab.locator("footer").getByText("earlier").count(), 0),
   );

@@ -91,7 +91,7 @@ fn suggest(cluster: &Cluster, writer: &Member, reader: &Member, binary: &str) {
 The network is still running. Try these.
 
 Chat in a browser:
-  {}/#token={}
+  {}/#token={}&topic={TOPIC}
 Watch a store's accounts in its console:
   {}/console#token={}
 Follow the topic live:

@@ -10,7 +10,7 @@ const MAX_CHANNELS = 50;
 
 export class Channels {
   all: Channel[] = [];
-  current!: Channel;
+  current?: Channel;
 
   constructor(
     private readonly client: Client,
@@ -22,7 +22,7 @@ export class Channels {
     if (owed.length > 0) saved.changeTopics((topics) => [...new Set([...topics, ...owed])]);
     this.load(saved.open);
     saved.watchUnsent((key) => this.all.forEach(({ sender }) => sender.discard(key)));
-    saved.watchTopics(() => this.load(this.current.topic));
+    saved.watchTopics(() => this.load(this.current?.topic));
     saved.watchShown((topic) => {
       this.all.find((channel) => channel.topic === topic)?.unread.reload();
       changed();
@@ -34,33 +34,26 @@ export class Channels {
     const topic = name.trim().replace(/^#\s*/, "");
     const length = new TextEncoder().encode(topic).length;
     if (length === 0 || length > MAX_TOPIC_BYTES) {
-      return `A channel's name is 1 to ${MAX_TOPIC_BYTES} bytes.`;
+      return `A topic's name is 1 to ${MAX_TOPIC_BYTES} bytes.`;
     }
     const { topics } = this.saved;
     if (!topics.includes(topic)) {
       if (topics.length >= MAX_CHANNELS) return `Leave one first; the most is ${MAX_CHANNELS}.`;
       if (!this.saved.changeTopics((topics) => [...topics, topic])) {
-        return "The browser's storage for this site is full. Discard a message, or leave a channel.";
+        return "The browser's storage for this site is full. Discard a message, or leave a topic.";
       }
     }
     this.load(topic);
     this.open(this.current);
   }
 
-  open(channel: Channel): void {
+  open(channel?: Channel): void {
     this.current = channel;
-    this.saved.open = channel.topic;
+    this.saved.open = channel?.topic ?? "";
     this.changed();
   }
 
-  /** Opens the next or the previous channel. */
-  step(by: -1 | 1): void {
-    const index = (this.all.indexOf(this.current) + by) % this.all.length;
-    this.open(this.all.at(index) ?? this.current);
-  }
-
-  leaveCurrent(): void {
-    const { current } = this;
+  leave(current: Channel): void {
     current.leave();
     this.saved.setReadTo(current.topic);
     this.saved.setShown(current.topic);
@@ -84,7 +77,7 @@ export class Channels {
       .map((topic) => new Channel(this.client, this.saved, topic, this.changed));
     this.all.push(...added);
     void countMissed(this.client, added);
-    this.current = find(wanted) ?? this.all[0] ?? this.current;
+    this.current = find(wanted) ?? this.all[0];
     this.changed();
   }
 }

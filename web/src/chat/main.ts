@@ -1,12 +1,11 @@
-// The chat page's frame: the lists of rooms and channels, the composer and the keys.
+// The chat page's frame: the list at the side, the pane that is open, and the keys.
 
-import { MAX_PAYLOAD } from "../client/client.ts";
-import { hasCode, isTemporary } from "../client/error.ts";
 import { Client, type LedgerpostError } from "../client/index.ts";
 import type { Room } from "../client/rooms.ts";
 import { Dialog } from "../page/dialog.ts";
-import { button, checkLength, h, render, submitted, type Child } from "../page/dom.ts";
-import { brief, nodeId, sentence } from "../page/format.ts";
+import { button, h, render, submitted, type Child } from "../page/dom.ts";
+import { brief } from "../page/format.ts";
+import { icon } from "../page/icons.ts";
 import { onNotificationClick } from "../page/push.ts";
 import { HOME, isSignedIn, store } from "../page/session.ts";
 import { withSiblings } from "../page/siblings.ts";
@@ -17,33 +16,30 @@ import { Account } from "../rooms/account.ts";
 import { roomList, unreadRooms } from "../rooms/list.ts";
 import { removePush } from "../rooms/notifications.ts";
 import { RoomPane } from "../rooms/pane.ts";
+import { showProfile } from "../rooms/profile.ts";
 import { showAddRoom } from "../rooms/settings.ts";
 import { signUp } from "../rooms/sign-up.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
-import { unsentBadge } from "./rows.ts";
+import { home, showHome } from "./home.ts";
+import { avatar, unsentBadge } from "./rows.ts";
 import { mergeEntry, Saved } from "./saved.ts";
-import { LEAVE_UNSENT } from "./sender.ts";
-import { Transcript } from "./transcript.ts";
+import { topicName, TopicPane } from "./topic-pane.ts";
 
 const PUBLIC =
-  "A name that can be guessed is public: anyone on the network can read and write there. " +
-  "For a private channel, share a long random name.";
+  "A topic has no members and no moderators. A name that can be guessed is public: " +
+  "anyone on the network can read and write there.";
 /** Tells the other tabs that one has been closed with unsent messages. */
 const CLOSED = `ledgerpost.closed ${HOME.pathname}`;
 const TITLE = document.title;
-const INCOMPLETE = "This history may be incomplete. It fills in by itself.";
 
 let trouble: LedgerpostError | undefined;
 /** The first draw is the one at the end of the start-up. */
 let drawPending = true;
-/** The channel whose draft is in the composer. */
-let drafting: Channel | undefined;
 
 const linked = new URLSearchParams(location.hash.slice(1));
-const [signUpCode, resetCode, roomLink, messageLink] = ["signup", "reset", "join", "message"].map(
-  (it) => linked.get(it),
-);
+const [signUpCode, resetCode] = [linked.get("signup"), linked.get("reset")];
+const [roomLink, messageLink, topicLink] = ["join", "message", "topic"].map((it) => linked.get(it));
 if (signUpCode) await signUp(signUpCode);
 else if (resetCode) await signUp(resetCode, { isReset: true });
 const hint = "Chat with the token that this node's operator gave you.";
@@ -58,7 +54,7 @@ const [client, endpoint] = await signIn(hint, async (home) => {
 });
 const saved = new Saved(new Vault(endpoint.token, mergeEntry), client.identity.user);
 const channels = new Channels(client, saved, changed);
-const transcript = new Transcript(client.identity, changed);
+const topicPane = new TopicPane(client.identity, channels, saved, changed);
 const account = new Account(endpoint, saved, () => {
   changed();
   // A hidden tab gets no frames, and only its title shows.
@@ -68,36 +64,26 @@ const roomPane = new RoomPane(account);
 
 const rooms = h("ul", { class: "rooms", "aria-label": "Rooms" });
 const list = h("ul");
-const header = h("header", "bar");
-const notice = h("div", { role: "status" });
-const composer = h("textarea", {
-  rows: 1,
-  dir: "auto",
-  "aria-label": "Message",
-  onkeydown: type,
-  oninput: keepDraft,
-});
 const joiner = h("input", {
-  placeholder: "Join a channel",
-  "aria-label": "Join a channel",
+  placeholder: "Join a topic",
+  "aria-label": "Join a topic",
   "aria-describedby": "public",
   autocapitalize: "none",
   oninput: () => joiner.setCustomValidity(""),
 });
-const whoAmI = h("div");
-const channelPane = h(
-  "main",
+const topics = h(
+  "details",
   {},
-  header,
-  notice,
-  transcript.element,
+  h("summary", {}, "Raw topics"),
+  list,
   h(
     "form",
-    { class: "composer", novalidate: true, onsubmit: submitted(send) },
-    composer,
-    h("button", "primary", "Send"),
+    { onsubmit: submitted(join) },
+    joiner,
+    h("small", { id: "public", class: "muted" }, PUBLIC),
   ),
 );
+const whoAmI = button("", showAccount, { class: "me", "aria-label": "Your account" });
 const page = h(
   "div",
   "chat",
@@ -105,14 +91,7 @@ const page = h(
     "nav",
     { id: "channels", "aria-label": "Channels" },
     h("div", "bar", brand("Ledgerpost")),
-    rooms,
-    list,
-    h(
-      "form",
-      { onsubmit: submitted(join) },
-      joiner,
-      h("small", { id: "public", class: "muted" }, PUBLIC),
-    ),
+    h("div", "places", rooms, topics),
     h(
       "footer",
       {},
@@ -120,11 +99,10 @@ const page = h(
       signOutButton(hasUnsent, () => removePush(account)),
     ),
   ),
-  channelPane,
+  h("main"),
 );
 
 document.body.replaceChildren(page);
-composer.focus();
 addEventListener("keydown", shortcut);
 addEventListener("beforeunload", (event) => {
   if (isSignedIn() && hasUnsent()) event.preventDefault();
@@ -139,6 +117,7 @@ addEventListener("storage", ({ key, newValue }) => {
   account.takeOver();
   changed();
 });
+if (topicLink && !channels.join(topicLink)) account.open();
 draw();
 onSightChange(changed);
 onNotificationClick((link) => void openMessage(link));
@@ -149,6 +128,11 @@ async function openMessage(link: string): Promise<void> {
   await account.ready;
   showMenu(false);
   if (!account.openLink(link)) new Dialog("No such message", "It is in none of your rooms.");
+}
+
+function showAccount(): void {
+  showMenu(false);
+  void account.ready.then(() => account.me && showProfile(account, account.me));
 }
 
 function hasUnsent(): boolean {
@@ -163,24 +147,28 @@ function changed(): void {
 
 function draw(): void {
   drawPending = false;
-  const { current: room, timeline } = account;
-  const pane = room ? roomPane.element : channelPane;
+  const [{ current: room, timeline, me }, topic] = [account, channels.current];
+  const pane = room ? roomPane.element : topic ? topicPane.element : home;
   if (!pane.isConnected) {
     page.lastChild?.replaceWith(pane);
     roomPane.hide();
-    transcript.hide();
-    composer.focus();
+    topicPane.hide();
+    if (!room && !document.querySelector("dialog[open]")) pane.querySelector("textarea")?.focus();
   }
-  if (room && timeline) roomPane.show(room, timeline, menuButton(channels.all));
-  else drawChannel();
-  // Rooms show the account's name, and channels the user's.
-  const { user, node } = client.identity;
-  const called = account.me?.name ?? user;
+  const menu = menuButton(channels.all.filter((it) => room || it !== topic));
+  if (room && timeline) roomPane.show(room, timeline, menu);
+  else if (topic) topicPane.show(topic, menu, trouble);
+  else showHome(account, menu, trouble);
+  // Rooms show the account's name, and topics the user's.
+  const { user } = client.identity;
+  const called = me?.name ?? user;
   render(
     whoAmI,
+    avatar(called, me?.account ?? ""),
     h("strong", {}, h("bdi", {}, called)),
-    h("small", "muted", called !== user && `${user} `, "on node ", nodeId(node)),
+    called !== user && topic && h("small", "muted", `${user} in topics`),
   );
+  if (channels.all.length > list.childElementCount) topics.open = true;
   render(list, channels.all.map(entry));
   render(
     rooms,
@@ -199,64 +187,16 @@ function drawTitle(): void {
 function menuButton(elsewhere: Channel[]): Element {
   const expanded = String(page.classList.contains("menu-open"));
   const hasNews = unreadRooms(account).length > 0 || !!account.me?.invitations.length;
-  const label = ["Channels", badge(elsewhere) || (hasNews && h("span", "mark", "new"))];
+  const label = [
+    icon("menu"),
+    h("span", "unseen", "Channels"),
+    badge(elsewhere) || (hasNews && h("span", "mark", "new")),
+  ];
   return button(label, () => showMenu(!page.classList.contains("menu-open")), {
     class: "menu",
     "aria-controls": "channels",
     "aria-expanded": expanded,
   });
-}
-
-function drawChannel(): void {
-  const { current } = channels;
-  transcript.show(current);
-  if (drafting !== current) {
-    drafting = current;
-    composer.value = saved.draft(current.topic);
-    composer.placeholder = `Message #${current.topic}`;
-  }
-  const state = status(current);
-  render(
-    header,
-    menuButton(channels.all.filter((channel) => channel !== current)),
-    h("h1", {}, name(current)),
-    h("span", `dot ${state === "Live" ? "good" : "warn"}`, state),
-    button("Leave", leave, { class: "quiet" }),
-  );
-  render(
-    notice,
-    notices(current).map((text) => h("p", "notice warn", text)),
-  );
-}
-
-function notices({ ended, trouble: held, history }: Channel): string[] {
-  const down = trouble ?? ended ?? held;
-  const all = down ? [`${sentence(down)} ${outlook(down)}`] : [];
-  return history.partial ? [...all, INCOMPLETE] : all;
-}
-
-function outlook(down: unknown): string {
-  if (hasCode(down, "unauthorized")) return "Sign in again.";
-  if (hasCode(down, "forbidden")) return "The channel opens by itself once that ends.";
-  if (!isTemporary(down)) return "Reload the page.";
-  return `${trouble ? "Reconnecting" : "New messages are held up"}; nothing will be missed.`;
-}
-
-/** A channel is live once it has both its stream and its history. */
-function status({ ended, trouble: held, hasStream, history }: Channel): string {
-  if (trouble) return "Offline";
-  const cause = ended ?? held ?? (history.isUnread ? history.problem : undefined);
-  if (hasCode(cause, "forbidden")) return "Blocked";
-  if (ended) return "Offline";
-  if (hasCode(cause, "over_quota")) return "Over quota";
-  if (hasCode(cause, "unavailable")) return "Cut off";
-  if (cause) return "Waiting";
-  if (!hasStream || history.isUnread) return "Connecting";
-  return history.partial ? "Incomplete" : "Live";
-}
-
-function name({ topic }: Channel): Element {
-  return h("span", "topic", h("bdi", {}, topic));
 }
 
 function badge(some: Channel[]): Child {
@@ -267,7 +207,7 @@ function badge(some: Channel[]): Child {
 
 function entry(channel: Channel): Element {
   const { topic, sender } = channel;
-  const label = [name(channel), sender.hasProblem && unsentBadge(), badge([channel])];
+  const label = [topicName(channel), sender.hasProblem && unsentBadge(), badge([channel])];
   const open = () => {
     account.open();
     channels.open(channel);
@@ -294,46 +234,26 @@ function join(): void {
   draw();
 }
 
-function leave({ detail: clicks }: MouseEvent): void {
-  // The second of a double click would land on the next channel.
-  if (clicks > 1) return;
-  const unsent = channels.current.unsent.length > 0;
-  if (!unsent || confirm(LEAVE_UNSENT)) {
-    channels.leaveCurrent();
-  }
-}
-
-function keepDraft(): void {
-  if (drafting) saved.setDraft(drafting.topic, composer.value);
-}
-
-function send(): void {
-  if (!checkLength(composer, MAX_PAYLOAD)) return;
-  if (composer.value.trim()) drafting?.sender.send(composer.value);
-  composer.value = "";
-  keepDraft();
-  composer.focus();
-  transcript.toNewest();
-}
-
-function type(event: KeyboardEvent): void {
-  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-  send();
-  event.preventDefault();
+/** Opens the next or the previous place in the list. */
+function step(by: -1 | 1): void {
+  draw();
+  const places = [...page.querySelectorAll<HTMLElement>("nav [aria-current]")];
+  const at = places.findIndex((it) => it.ariaCurrent === "true");
+  places.at((at + by) % places.length)?.click();
+  draw();
 }
 
 function shortcut(event: KeyboardEvent): void {
   if (document.querySelector("dialog")) return;
   if (event.altKey && (event.key === "ArrowUp" || event.key === "ArrowDown")) {
-    account.open();
-    channels.step(event.key === "ArrowUp" ? -1 : 1);
-    draw();
+    step(event.key === "ArrowUp" ? -1 : 1);
   } else if ((event.ctrlKey || event.metaKey) && event.key === "k") {
     showMenu(true);
+    topics.open = true;
     joiner.focus();
   } else if (event.key === "Escape" && !event.isComposing) {
     // One who closes the menu has not asked to skip what it covered.
-    if (isInSight()) (account.current ? account : transcript).skipToNewest();
+    if (isInSight()) (account.current ? account : topicPane.transcript).skipToNewest();
     showMenu(false);
   } else if (/^Page(Up|Down)$/.test(event.key) && event.target instanceof HTMLTextAreaElement) {
     const scroller = page.querySelector(".scroller");

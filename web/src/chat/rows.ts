@@ -99,7 +99,7 @@ export function unsentRow(
 ): Element {
   const state = outgoing.problem?.temporary === false ? "refused" : "sending";
   return row(`unsent ${outgoing.unsent.key}`, state, head, [
-    textOf(outgoing.unsent.text, outgoing),
+    textOf(outgoing.unsent.text, outgoing, { isMarkdown: !!outgoing.unsent.room }),
     progress(sender, outgoing, hasEcho, mayResend),
   ]);
 }
@@ -157,13 +157,13 @@ function nodeName(origin: string, me: Hello): Element {
 }
 
 function unverified(): Element {
-  const title = "Not signed by its node: anyone who knows this channel could have written it";
+  const title = "Not signed by its node: anyone who knows this topic could have written it";
   return h("code", { class: "warn", title }, "unverified");
 }
 
 function body(message: Message): Child {
   const { text, base64 = "" } = message;
-  if (text) return textOf(text, message);
+  if (text) return textOf(text, message, { isMarkdown: false });
   return h("p", "text muted", base64 ? `Binary data, ${bytes(atob(base64).length)}` : "Empty");
 }
 

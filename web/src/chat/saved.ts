@@ -8,7 +8,7 @@ import { UNSENT, type Vault } from "../page/vault.ts";
 
 const LIST = "channels";
 const SHOWN = "shown #";
-const FIRST_TOPIC = "lobby";
+const NO_ROOM = "none";
 
 interface List {
   topics: string[];
@@ -60,14 +60,13 @@ export interface Unsent extends Place {
   verdict?: Verdict;
 }
 
-const topicsOf = ({ topics }: List) => (topics.length > 0 ? topics : [FIRST_TOPIC]);
 const union = (a: string[], b: string[]) => [...new Set([...a, ...b])];
 
 /** One entry of two that were written without sight of each other, the second by an earlier release. */
 export function mergeEntry(name: string, ours: string, old: string): string {
   const by = <T>(merge: (a: T, b: T) => T) =>
     JSON.stringify(merge(JSON.parse(ours) as T, JSON.parse(old) as T));
-  if (name === LIST) return by<List>((a, b) => ({ ...a, topics: union(topicsOf(a), b.topics) }));
+  if (name === LIST) return by<List>((a, b) => ({ ...a, topics: union(a.topics, b.topics) }));
   if (name.startsWith(SHOWN)) {
     return by<Shown>((a, b) => ({
       ids: union(a.ids, b.ids),
@@ -89,7 +88,7 @@ export class Saved {
   }
 
   get topics(): string[] {
-    return topicsOf(this.list);
+    return this.list.topics;
   }
 
   /** Changes the list as it is now, which another tab may have written. False if there is no room. */
@@ -119,13 +118,15 @@ export class Saved {
     this.vault.setForTab(`draft #${topic}`, text);
   }
 
-  /** The room that this tab shows. Empty if it shows a channel. */
+  /** The room that this tab shows, or at first the one that was last opened in any. Empty if none. */
   get openRoom(): string {
-    return this.vault.getForTab("room") ?? "";
+    const room = this.vault.getForTab("room") ?? this.vault.get("room") ?? NO_ROOM;
+    return room === NO_ROOM ? "" : room;
   }
 
   set openRoom(room: string) {
-    this.vault.setForTab("room", room);
+    if (room !== this.openRoom) this.vault.set("room", room || undefined);
+    this.vault.setForTab("room", room || NO_ROOM);
   }
 
   draftIn(room: string): string {

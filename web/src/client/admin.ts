@@ -1,5 +1,5 @@
 import { call } from "./http.ts";
-import type { Endpoint, Operators, Peer, Series, Status, Users } from "./types.ts";
+import type { Bytes, Endpoint, Operators, Peer, Series, Status, Users } from "./types.ts";
 
 /** The operator's reports. They need the admin token. */
 export class Admin {
@@ -24,5 +24,10 @@ export class Admin {
   /** The finest series first. */
   async activity(): Promise<Series[]> {
     return (await call<{ series: Series[] }>(this.endpoint, "activity")).series;
+  }
+
+  /** The bytes of the last 62 days, by their dates in UTC. */
+  async days(): Promise<Record<string, Bytes>> {
+    return (await call<{ days: Record<string, Bytes> }>(this.endpoint, "activity")).days;
   }
 }

@@ -162,6 +162,17 @@ export interface Status {
   stores: number;
   store: StoreStatus | null;
   counters: Record<string, number>;
+  bill: Bill;
+}
+
+export type Bytes = Record<`${"given_to" | "taken_from"}_${"nodes" | "users"}`, number>;
+
+/** All that the node has sent and received in this month. */
+export interface Bill {
+  month: string;
+  so_far: Bytes;
+  /** `null` until the node has run for an hour. */
+  projected: Bytes | null;
 }
 
 export interface StoreStatus {

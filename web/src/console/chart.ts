@@ -1,7 +1,7 @@
 // Work over time: what this node gave rises from the axis, and what it took hangs below.
 
 import type { Bucket, Series, Work } from "../client/index.ts";
-import { h, svg } from "../page/dom.ts";
+import { h, svg, type Child } from "../page/dom.ts";
 import { brief, count, timeOfDay } from "../page/format.ts";
 import { percent } from "./parts.ts";
 import { KINDS, sum, total } from "./work.ts";
@@ -13,7 +13,7 @@ const TIME_LABELS = 6;
 const LABEL_STEPS = [120, 600, 4 * 3600];
 
 /** The least round number, with a round half, that is no less than `value`. */
-function roundUp(value: number): number {
+export function roundUp(value: number): number {
   const unit = 10 ** Math.floor(Math.log10(value));
   return unit * ([1, 2, 3, 4, 6, 8].find((times) => unit * times >= value) ?? 10);
 }
@@ -26,20 +26,6 @@ export function chart({ step_s, capacity, buckets }: Series): Element {
   const peak = Math.max(0, ...shown.flatMap(({ gave, took }) => [total(gave), total(took)]));
   const top = roundUp(Math.max(peak, 10));
 
-  const stack = (work: Work, direction: -1 | 1, start_s: number) => {
-    let edge = 0.5;
-    return KINDS.filter((kind) => work[kind] > 0).map((kind) => {
-      const [from, height] = [edge, work[kind] / top / 2];
-      edge += direction * height;
-      return svg("rect", {
-        class: kind,
-        x: percent(x(start_s) + (1 - BAR_WIDTH) / 2 / capacity),
-        y: percent(Math.min(from, edge)),
-        width: percent(BAR_WIDTH / capacity),
-        height: percent(height),
-      });
-    });
-  };
   const bars = shown.map((bucket) => {
     const { start_s, gave, took } = bucket;
     const slot = { x: percent(x(start_s)), width: percent(1 / capacity), height: "100%" };
@@ -48,8 +34,8 @@ export function chart({ step_s, capacity, buckets }: Series): Element {
       { class: "bucket", "data-key": start_s },
       svg("title", {}, describe(bucket)),
       svg("rect", { class: "slot", ...slot }),
-      stack(gave, -1, start_s),
-      stack(took, 1, start_s),
+      stack(gave, -1, { x: x(start_s), width: 1 / capacity, top }),
+      stack(took, 1, { x: x(start_s), width: 1 / capacity, top }),
       bucket.refused > 0 &&
         svg("circle", {
           class: "refusal",
@@ -60,14 +46,6 @@ export function chart({ step_s, capacity, buckets }: Series): Element {
     );
   });
 
-  const grid = [1, 0.5, 0, -0.5, -1].map((level) => {
-    const y = percent((1 - level) / 2);
-    return [
-      svg("line", { x2: "100%", y1: y, y2: y }),
-      svg("text", { class: "value", x: -8, y }, brief(Math.abs(level) * top)),
-    ];
-  });
-  const axis = svg("line", { class: "axis", x2: "100%", y1: "50%", y2: "50%" });
   const every = LABEL_STEPS.find((step) => span / step <= TIME_LABELS) ?? span;
   const times = Array.from({ length: TIME_LABELS }, (_, back) => end - (end % every) - back * every)
     .filter((time_s) => x(time_s) > 0.03 && x(time_s) < 0.98)
@@ -78,13 +56,54 @@ export function chart({ step_s, capacity, buckets }: Series): Element {
 
   const of = (side: "gave" | "took") => count(sum(shown.map((bucket) => total(bucket[side]))));
   const label = `In this period this node gave ${of("gave")} units and took ${of("took")}.`;
+  const note = peak === 0 && h("figcaption", "muted", "No work was signed for in this period.");
+  return mirrored({ label, top, format: brief, sides: ["Gave", "Took"] }, [bars, times], note);
+}
+
+/** One bar, up or down from the axis. Its parts take the colours of the kinds of work. */
+export function stack(
+  parts: Partial<Work>,
+  direction: -1 | 1,
+  { x, width, top }: { x: number; width: number; top: number },
+): Element[] {
+  let edge = 0.5;
+  return KINDS.filter((kind) => parts[kind]).map((kind) => {
+    const [from, height] = [edge, (parts[kind] ?? 0) / top / 2];
+    edge += direction * height;
+    return svg("rect", {
+      class: kind,
+      x: percent(x + (width * (1 - BAR_WIDTH)) / 2),
+      y: percent(Math.min(from, edge)),
+      width: percent(width * BAR_WIDTH),
+      height: percent(height),
+    });
+  });
+}
+
+interface Frame {
+  label: string;
+  /** The value at the upper and the lower edge. */
+  top: number;
+  format: (value: number) => string;
+  sides: [up: string, down: string];
+}
+
+export function mirrored({ label, top, format, sides }: Frame, marks: Child, note?: Child) {
+  const grid = [1, 0.5, 0, -0.5, -1].map((level) => {
+    const y = percent((1 - level) / 2);
+    return [
+      svg("line", { x2: "100%", y1: y, y2: y }),
+      svg("text", { class: "value", x: -8, y }, format(Math.abs(level) * top)),
+    ];
+  });
+  const axis = svg("line", { class: "axis", x2: "100%", y1: "50%", y2: "50%" });
   return h(
     "figure",
     "chart",
-    svg("svg", { role: "img", "aria-label": label }, grid, bars, axis, times),
-    h("span", "side gave", "Gave"),
-    h("span", "side took", "Took"),
-    peak === 0 && h("figcaption", "muted", "No work was signed for in this period."),
+    svg("svg", { role: "img", "aria-label": label }, grid, marks, axis),
+    h("span", "side gave", sides[0]),
+    h("span", "side took", sides[1]),
+    note,
   );
 }
 

@@ -5,6 +5,7 @@ import { Admin } from "../client/index.ts";
 import { button, h, render } from "../page/dom.ts";
 import { count, nodeId, sentence } from "../page/format.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
+import { bill } from "./bill.ts";
 import { chart } from "./chart.ts";
 import { Neighbours } from "./neighbours.ts";
 import { card } from "./parts.ts";
@@ -45,14 +46,15 @@ forgetIfRevoked(token, problem);
 draw();
 
 async function read(admin: Admin) {
-  const [status, peers, series, operators, users] = await Promise.all([
+  const [status, peers, series, days, operators, users] = await Promise.all([
     admin.status(),
     admin.peers(),
     admin.activity(),
+    admin.days(),
     admin.operators(),
     admin.users(),
   ]);
-  return { status, peers, series, operators, users, at: new Date() };
+  return { status, peers, series, days, operators, users, at: new Date() };
 }
 
 /** What is wrong, the worst first. */
@@ -105,6 +107,7 @@ function draw(): void {
       {},
       totals(status.id, peers),
       activity(),
+      bill(status.bill, report.days),
       shares.operators(report.operators),
       neighbours.view(status.id, peers),
       shares.users(report.users),

@@ -34,7 +34,7 @@ export async function signIn<T>(
   const linked = fragment.get("token");
   // Where a link leads must outlast a reload of the sign-in page.
   const goal = new URLSearchParams(
-    [...fragment].filter(([key]) => key === "join" || key === "message"),
+    [...fragment].filter(([key]) => ["join", "message", "topic"].includes(key)),
   ).toString();
   history.replaceState(null, "", location.pathname + (goal && `#${goal}`));
 

@@ -30,7 +30,7 @@ export function lossAtSignOut(hasUnsent: boolean): string | undefined {
   }
   // Over plain HTTP, earlier releases made no sealed copy.
   if (isSecureContext || old.length === 0) return;
-  return "Signing out makes this device forget another user's channels. Sign out all the same?";
+  return "Signing out makes this device forget another user's topics. Sign out all the same?";
 }
 
 export function lockVaults(): void {

@@ -6,6 +6,7 @@ import type { Endpoint } from "../client/index.ts";
 import { pause } from "../client/link.ts";
 import { Rooms, type Me, type Room, type RoomMessage, type Updates } from "../client/rooms.ts";
 import { isInSight } from "../page/sight.ts";
+import { noteNames } from "./names.ts";
 import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
 import { Reading } from "./reading.ts";
@@ -185,6 +186,7 @@ export class Account {
     const me = await this.call("me", {});
     const before = this.me;
     this.me = me;
+    noteNames([me]);
     const isIn = (id: string, it?: Me) => !!it?.rooms.find((room) => room.id === id)?.role;
     const ignoresOthers = before?.ignored.join() !== me.ignored.join();
     const open = this.saved.openRoom;

@@ -1,9 +1,12 @@
 // Where a message to a room is typed, with what it answers and whom it might mention.
 
+import { sendButton } from "../chat/topic-pane.ts";
 import type { Person, Room } from "../client/rooms.ts";
 import { button, checkLength, h, render, submitted } from "../page/dom.ts";
+import { icon } from "../page/icons.ts";
 import type { Account } from "./account.ts";
-import { accountId, allPeople } from "./people.ts";
+import { idIfAlike } from "./names.ts";
+import { allPeople } from "./people.ts";
 import { quote } from "./rows.ts";
 import { titleOf } from "./settings.ts";
 
@@ -30,12 +33,13 @@ export class Composer {
       "form",
       { class: "composer", novalidate: true, onsubmit: submitted(() => this.send()) },
       this.picker,
-      button("+", () => this.picker.click(), {
+      button(icon("plus"), () => this.picker.click(), {
+        class: "quiet",
         "aria-label": "Attach a file",
         title: "Attach a file",
       }),
       this.input,
-      h("button", "primary", "Send"),
+      sendButton(),
     ),
   );
   private room?: Room;
@@ -76,7 +80,7 @@ export class Composer {
     const parent = account.timeline?.messages.find(({ id }) => id === account.replyTo);
     const cancel = button("Cancel", () => this.stopReplying(), { class: "quiet" });
     const suggest = (it: Person) =>
-      button([h("bdi", "sender", it.name), accountId(it.account)], () => this.complete(it));
+      button([h("bdi", "sender", it.name), idIfAlike(it)], () => this.complete(it));
     const suggested = this.suggested();
     render(
       this.above,
@@ -100,6 +104,12 @@ export class Composer {
 
   private get begun(): string | undefined {
     return BEGUN.exec(this.input.value.slice(0, this.input.selectionStart).slice(-100))?.[0];
+  }
+
+  /** Whether the caret is in a block of code that is still open. */
+  private get isInCode(): boolean {
+    const fences = this.input.value.slice(0, this.input.selectionStart).split("```").length - 1;
+    return fences % 2 === 1 && /^```/m.test(this.input.value);
   }
 
   private suggested(): Person[] {
@@ -136,7 +146,7 @@ export class Composer {
   private press(event: KeyboardEvent): void {
     const [first] = this.suggested();
     if (event.isComposing || event.shiftKey) return;
-    if (event.key === "Enter") this.send();
+    if (event.key === "Enter" && !this.isInCode) this.send();
     else if (event.key === "Tab" && first) this.complete(first);
     else if (event.key === "Escape" && this.account.replyTo) this.stopReplying();
     else return;

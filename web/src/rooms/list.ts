@@ -1,17 +1,23 @@
-// The account's invitations and rooms, beside the channels.
+// The account's invitations and rooms, as the list at the side shows them.
 
-import { unsentBadge } from "../chat/rows.ts";
+import { avatar, unsentBadge } from "../chat/rows.ts";
 import type { Room } from "../client/rooms.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { count } from "../page/format.ts";
+import { icon, type Icon } from "../page/icons.ts";
 import { isInSight } from "../page/sight.ts";
 import type { Account } from "./account.ts";
-import { showProfile } from "./profile.ts";
 import { showSearch } from "./search.ts";
 import { showAddRoom, showInvitation, titleOf } from "./settings.ts";
 
 /** The node counts no further. */
 const MAX_UNREAD = 999;
+
+const ICONS: Record<string, Icon> = { private: "lock", announcements: "horn" };
+
+/** What stands before a room's name. */
+export const emblem = (room: Room) =>
+  room.peer ? avatar(titleOf(room), room.peer) : icon(ICONS[room.kind] ?? "bubble");
 
 export const unreadText = (unread: number) => count(unread) + (unread === MAX_UNREAD ? "+" : "");
 
@@ -51,23 +57,27 @@ export function roomList(account: Account, opened: () => void): Child {
     return entry(it.id, label, () => showInvitation(account, it));
   });
   const unread = new Set(unreadRooms(account));
-  const rooms = me.rooms
-    .toSorted((a, b) => titleOf(a).localeCompare(titleOf(b)))
-    .map((room) => {
-      const label = [
-        name(titleOf(room)),
-        account.hasProblemIn(room.id) && unsentBadge(),
-        unread.has(room) && badges(room),
-      ];
-      return entry(room.id, label, () => account.open(room.id), {
-        "aria-current": String(room === current),
-      });
+  const roomEntry = (room: Room) => {
+    const label = [
+      emblem(room),
+      name(titleOf(room)),
+      account.hasProblemIn(room.id) && unsentBadge(),
+      unread.has(room) && badges(room),
+    ];
+    return entry(room.id, label, () => account.open(room.id), {
+      "aria-current": String(room === current),
     });
+  };
+  const section = (title: string, entries: Child[]) =>
+    entries.length > 0 && [h("li", { class: "section", "data-key": title }, title), entries];
+  const rooms = me.rooms.toSorted((a, b) => titleOf(a).localeCompare(titleOf(b)));
+  const tool = (it: Icon, label: string, show: (account: Account) => void) =>
+    entry(label, [icon(it), label], () => show(account), { class: "quiet" });
   return [
-    rooms.length > 0 && entry("search", "Search", () => showSearch(account), { class: "quiet" }),
-    invitations,
-    rooms,
-    entry("add", "Add a room", () => showAddRoom(account), { class: "quiet" }),
-    entry("account", "Your account", () => showProfile(account, me), { class: "quiet" }),
+    rooms.length > 0 && tool("search", "Search", showSearch),
+    tool("plus", "Add a room", showAddRoom),
+    section("Invitations", invitations),
+    section("Rooms", rooms.filter((it) => it.kind !== "direct").map(roomEntry)),
+    section("Direct messages", rooms.filter((it) => it.kind === "direct").map(roomEntry)),
   ];
 }

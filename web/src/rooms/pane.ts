@@ -4,10 +4,11 @@ import { hasCode } from "../client/error.ts";
 import type { Room } from "../client/rooms.ts";
 import { button, h, render } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
+import { icon } from "../page/icons.ts";
 import { idsInSight } from "../page/sight.ts";
 import type { Account } from "./account.ts";
 import { Composer } from "./composer.ts";
-import { unreadText } from "./list.ts";
+import { emblem, unreadText } from "./list.ts";
 import { renderRows } from "./rows.ts";
 import { showRoom, titleOf } from "./settings.ts";
 import type { Timeline } from "./timeline.ts";
@@ -71,8 +72,15 @@ export class RoomPane {
     render(
       this.header,
       menu,
+      emblem(room),
       h("h1", {}, h("bdi", "room-name", titleOf(room))),
-      button("Room", () => showRoom(account, room), { "aria-haspopup": "dialog" }),
+      h("bdi", "about muted", room.description),
+      button(icon("more"), () => showRoom(account, room), {
+        class: "quiet tool",
+        "aria-label": "Room",
+        title: "Members, invitations and settings",
+        "aria-haspopup": "dialog",
+      }),
     );
     const notices = [this.noticeFor(room, timeline), room.peer_absent && ABSENT];
     render(

@@ -1,27 +1,16 @@
 // The dialogs about a room's people: its members, what can be done to one, and inviting more.
 
+import { avatar } from "../chat/rows.ts";
 import type { Person, Role, Room } from "../client/rooms.ts";
 import { check, checkbox, copyable, Dialog, field } from "../page/dialog.ts";
 import { button, h, render } from "../page/dom.ts";
-import { shortId } from "../page/format.ts";
 import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
+import { idIfAlike, noteNames } from "./names.ts";
 
 const ROLES: Role[] = ["member", "moderator", "owner"];
 
 export const moderates = ({ role }: Room) => role === "owner" || role === "moderator";
-
-/** The first account seen under each short id. */
-const firsts = new Map<string, string>();
-
-/** Anybody can take any name, and match eight digits by trying keys, so a double is written out. */
-export function accountId(account: string): Element {
-  const short = shortId(account);
-  if (!firsts.has(short)) firsts.set(short, account);
-  return firsts.get(short) === account
-    ? h("code", { title: `Account ${account}` }, short)
-    : h("code", { class: "warn", title: "Its id starts like another's" }, account.slice(0, 16));
-}
 
 export const idInput = () =>
   h("input", { required: true, autofocus: true, autocapitalize: "none" });
@@ -30,7 +19,12 @@ export function showMembers(account: Account, room: Room): void {
   const dialog = new Dialog("Members");
   const row = (person: Person) => {
     const name = h("bdi", "sender", person.name ?? "Not joined");
-    const label = [name, accountId(person.account), h("span", "muted", person.role ?? "banned")];
+    const label = [
+      avatar(person.name ?? "?", person.account),
+      name,
+      idIfAlike(person),
+      h("span", "muted", person.role ?? "banned"),
+    ];
     const open = () => {
       dialog.close();
       showPerson(account, room, person);
@@ -46,6 +40,7 @@ export function showMembers(account: Account, room: Room): void {
 
 export async function allPeople(account: Account, room: string, after?: string): Promise<Person[]> {
   const { members, next } = await account.call("members", { room, after });
+  noteNames(members);
   return next ? members.concat(await allPeople(account, room, next)) : members;
 }
 

@@ -6,7 +6,7 @@ import { h, type Child } from "../page/dom.ts";
 import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { notifications } from "./notifications.ts";
-import { accountId } from "./people.ts";
+import { accountId } from "./names.ts";
 import { titleOf } from "./settings.ts";
 
 const LIVES: [string, string][] = [

@@ -8,7 +8,8 @@ import { count } from "../page/format.ts";
 import type { Account } from "./account.ts";
 import { react, showActions } from "./actions.ts";
 import { attachment } from "./files.ts";
-import { accountId, showPerson } from "./people.ts";
+import { idIfAlike, isAlike } from "./names.ts";
+import { showPerson } from "./people.ts";
 import type { Row, Timeline } from "./timeline.ts";
 
 /** As many characters as the node quotes. */
@@ -35,7 +36,7 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
       last.name === message.name &&
       Math.abs(+time - +new Date(last.sent_at)) < RUN_MS;
     if (isNewDay) today = time;
-    const form = `${continues} ${message.revision} ${room.role} ${account.linked === message.id}`;
+    const form = `${continues} ${message.revision} ${room.role} ${account.linked === message.id} ${isAlike(message)}`;
     const element = live.get(message.id);
     const known = element && forms.get(element);
     built.set(message.id, { message, form });
@@ -108,7 +109,7 @@ function heading(
   sender: Element,
   time: Date,
 ): Element {
-  return h("header", {}, avatar(name, account), sender, accountId(account), clock(time));
+  return h("header", {}, avatar(name, account), sender, idIfAlike({ name, account }), clock(time));
 }
 
 export function quote({ name, text }: Omit<Quote, "id">): Child {

@@ -6,7 +6,7 @@ import type { Found, RoomMessage, Search, Updates } from "../client/rooms.ts";
 import { check, checkbox, Dialog, field } from "../page/dialog.ts";
 import { button, h, render } from "../page/dom.ts";
 import type { Account } from "./account.ts";
-import { accountId } from "./people.ts";
+import { idIfAlike, noteNames } from "./names.ts";
 import { titleOf } from "./settings.ts";
 
 const PAGE = 20;
@@ -36,7 +36,7 @@ export function showSearch(account: Account): void {
         "article",
         { "data-key": message.id },
         button(place, open, { class: "quiet" }),
-        h("p", "actions", h("bdi", "sender", message.name), accountId(message.account)),
+        h("p", "actions", h("bdi", "sender", message.name), idIfAlike(message)),
         message.file && h("bdi", "file-name", message.file.name),
         textOf(message.text ?? "", message),
       )
@@ -52,6 +52,7 @@ export function showSearch(account: Account): void {
     );
   const load = async (before?: Found) => {
     const next = await account.call("search", { ...query, before: before?.older ?? undefined });
+    noteNames(next.messages);
     found = { ...next, messages: [...(before?.messages ?? []), ...next.messages] };
     draw();
   };

@@ -4,6 +4,7 @@ import { mayPass } from "../chat/history.ts";
 import { pause } from "../client/link.ts";
 import type { RoomQuery, RoomMessage, RoomPage, Updates } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
+import { noteNames } from "./names.ts";
 
 /** Past this many, the oldest go while the reader is at the newest, and otherwise new ones wait. */
 const MAX_KEPT = 500;
@@ -83,6 +84,7 @@ export class Timeline {
   /** What the node has comes at once, and it then asks the network for the rest. */
   private async readFirst(): Promise<void> {
     const begin = ({ messages, older, newer }: RoomPage) => {
+      noteNames(messages);
       [this.messages, this.older, this.newer] = [messages, older, newer];
     };
     if (this.older === undefined) {
@@ -137,6 +139,7 @@ export class Timeline {
   }
 
   private add(message: RoomMessage): void {
+    noteNames([message]);
     const before = this.messages.findLastIndex(({ position }) => position <= message.position);
     if (this.messages[before]?.id !== message.id) this.messages.splice(before + 1, 0, message);
   }

@@ -1,0 +1,68 @@
+// The Markdown of rooms. The library only parses: its tokens become elements here, and no HTML is made.
+
+import MarkdownIt, { type StateInline, type Token } from "markdown-it";
+import { h, type Child } from "../page/dom.ts";
+import { ADDRESS, link, plain, unpiled } from "./plain.ts";
+
+const MAX_NESTING = 12;
+const TAGS = ["p", "strong", "em", "s", "blockquote", "ul", "ol"] as const;
+const ADDRESS_HERE = new RegExp(ADDRESS, "uy");
+
+// No images, which would tell their host who reads, and no headings, which "# 1" does not mean.
+const parser = new MarkdownIt("zero", { maxNesting: MAX_NESTING + 1 }).enable(
+  "emphasis strikethrough backticks escape link fence blockquote list".split(" "),
+);
+parser.normalizeLink = (url) => url;
+parser.validateLink = (url) => {
+  const it = URL.canParse(url) && new URL(url);
+  return it && /^https?:$/.test(it.protocol) && !it.username && !it.password;
+};
+parser.inline.ruler.before("emphasis", "address", address);
+
+/** Takes a bare address whole, so that its `_` and `*` mark nothing. The parser stops at each colon. */
+function address(state: StateInline, isLookingAhead: boolean): boolean {
+  const { src, pos, posMax } = state;
+  if (!src.startsWith("://", pos)) return false;
+  ADDRESS_HERE.lastIndex = pos - (src[pos - 1] === "s" ? "https" : "http").length;
+  if (!ADDRESS_HERE.test(src.slice(0, posMax)) || ADDRESS_HERE.lastIndex <= pos) return false;
+  state.pos = ADDRESS_HERE.lastIndex;
+  if (!isLookingAhead) state.pending += src.slice(pos, state.pos);
+  return true;
+}
+
+/** Nothing if the text is to be shown as it was typed. */
+export function markdown(text: string): Child {
+  const tokens = parser.parse(text, {}).flatMap((it) => it.children ?? [it]);
+  const isPlain = tokens.every(({ type }) => type === "text" || type.startsWith("paragraph"));
+  // The parser drops what lies deeper.
+  const isTooDeep = tokens.some(({ level }) => level >= MAX_NESTING);
+  return !isPlain && !isTooDeep && elements(tokens.values(), plain);
+}
+
+/** Takes tokens up to the one that closes their parent. */
+function elements(tokens: Iterator<Token, undefined>, show: (text: string) => Child): Child[] {
+  const all: Child[] = [];
+  for (let it = tokens.next().value; it && it.nesting >= 0; it = tokens.next().value) {
+    const inner = it.type === "link_open" ? (text: string) => unpiled(text) : show;
+    all.push(it.nesting > 0 ? parent(it, elements(tokens, inner)) : leaf(it, show));
+  }
+  return all;
+}
+
+function parent(token: Token, children: Child): Child {
+  if (token.type === "link_open") {
+    // A label can say anything, so the host stands beside it.
+    const { href, host } = new URL(String(token.attrGet("href")));
+    return [link(href, h("bdi", {}, children)), " ", h("bdi", "host", `(${host})`)];
+  }
+  if (token.tag === "li") return h("li", { value: token.info || undefined }, children);
+  const tag = TAGS.find((it) => it === token.tag);
+  return tag && !token.hidden ? h(tag, {}, children) : children;
+}
+
+function leaf({ type, content, info }: Token, show: (text: string) => Child): Child {
+  if (type === "code_inline") return h("code", {}, show(content));
+  if (type !== "fence") return show(content);
+  const code = h("code", {}, show(content.replace(/\n$/, "")));
+  return h("pre", { dir: "ltr", tabindex: 0 }, info && h("small", {}, unpiled(info)), code);
+}
