@@ -122,26 +122,27 @@ async def get(node: Json, path: str) -> bytes | None:
         return None
 
 
-async def watch(nodes: list[Json], cores: list[int], at: int, first_s: int, last_s: int) -> list[Json]:
+async def watch(nodes: list[tuple[int, Json]], cores: list[int], at: int, first_s: int, last_s: int) -> list[Json]:
     """What the nodes' counters gain in each step, by seconds from `at`. A slow node's gain shows late."""
-    gained: Counter[str] = Counter()
+    gained = [Counter[str]() for _ in cores]
     steps: list[Json] = []
 
-    async def poll(node: Json, due: float) -> None:
+    async def poll(node: Json, core: int, due: float) -> None:
         last: Counter[str] | None = None
         while True:
             await asyncio.sleep((due - time.time()) % STEP_S)
             if body := await get(node, "/v1/status"):
                 now = Counter(json.loads(body)["counters"])
-                gained.update(now - last if last else {})
+                gained[core].update(now - last if last else {})
                 last = now
 
-    polls = [asyncio.create_task(poll(node, at + random.uniform(0, STEP_S))) for node in nodes]
+    polls = [asyncio.create_task(poll(it, core, at + random.uniform(0, STEP_S))) for core, it in nodes]
     for end in range(first_s, last_s + 1, STEP_S):
         before = ticks(cores)
         await asyncio.sleep(at + end - time.time())
-        steps.append({"end_s": end, "busy": busy(before, ticks(cores)), "counters": gained.copy()})
-        gained.clear()
+        counters = {"counters": sum(gained, Counter()), "by_core": gained.copy()}
+        steps.append({"end_s": end, "busy": busy(before, ticks(cores)), **counters})
+        gained[:] = [Counter() for _ in cores]
     for task in polls:
         task.cancel()
     return steps[1:]
@@ -239,7 +240,8 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
         heal = ["--heal-at", at + CUT_S[1]] if has_faults else []
         drivers = [launch(it, "drive", "--duration-s", args.duration_s, "--at", at, *heal) for it in machines]
         first_s = STEP_S * (2 - args.subscribe_s // STEP_S)
-        steps = asyncio.create_task(watch(nodes, args.cores, at, first_s, args.duration_s))
+        placed = [(number % len(machines) % len(args.cores), it) for number, it in enumerate(nodes)]
+        steps = asyncio.create_task(watch(placed, args.cores, at, first_s, args.duration_s))
         await asyncio.sleep(at - time.time())
         if args.during and has_faults == args.faults:
             children.append(await asyncio.to_thread(subprocess.Popen[bytes], args.during, shell=True, process_group=0))

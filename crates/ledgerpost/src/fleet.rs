@@ -38,6 +38,12 @@ pub enum Command {
         /// When a partition will heal. The merge then requires ledgers to agree 10 s later.
         #[arg(long, value_name = "T")]
         heal_at: Option<u32>,
+        /// Makes all of a node's requests as one user, however busy it is.
+        // Off by default. It creates no users, and so gains a few seconds before the traffic. It is off
+        // because one failed publish then holds up all that a busy node sends in its topic. Turn it on
+        // to compare with figures that were taken so. See journal/where-the-time-goes.md.
+        #[arg(long)]
+        one_sender: bool,
     },
     /// Makes one report of the machines' parts.
     Merge {
@@ -93,10 +99,17 @@ pub fn run(command: Command) -> Result<()> {
                 Ok(true)
             })
         }
-        Command::Drive { share, at, heal_at } => {
+        Command::Drive { share, at, heal_at, one_sender } => {
             let (workload, hosts) = share.load()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let drive = fleet::drive(&share.dir, workload, &hosts, moment(at), heal_at.map(moment));
+            let drive = fleet::drive(
+                &share.dir,
+                workload,
+                &hosts,
+                moment(at),
+                heal_at.map(moment),
+                one_sender,
+            );
             let part = runtime.block_on(drive)?;
             Ok(std::io::stdout().write_all(&part.encode())?)
         }

@@ -7,7 +7,7 @@ use base::{Key, Map, MessageId};
 use serde::{Deserialize, Serialize};
 
 use super::{Checker, Outcome, PATIENCE, Publish, RECOVERY, Request, Violation, Violations};
-use crate::plan::Plan;
+use crate::plan::{Op, OpKind, Plan};
 use crate::workload::AdversaryKind;
 
 /// Exact latencies. A failure counts as infinitely slow.
@@ -294,6 +294,16 @@ impl Checker {
     pub fn deliveries_due(&self) -> usize {
         let deliveries = self.publishes.iter().flat_map(|publish| self.deliveries(publish));
         deliveries.filter(|(_, delay)| delay.is_none()).count()
+    }
+
+    /// Each of those: the number of its publish, that publish, and the subscriber.
+    pub fn missed(&self) -> impl Iterator<Item = (u32, Op, u32)> {
+        (0..).zip(&self.publishes).flat_map(|(number, publish @ Publish { request, len, .. })| {
+            let kind = OpKind::Publish { len: *len };
+            let op = Op { due: request.due(), node: request.node, topic: request.topic, kind };
+            let absent = self.deliveries(publish).filter(|it| it.1.is_none());
+            absent.map(move |(subscriber, _)| (number, op, subscriber))
+        })
     }
 
     /// Every publish with its deliveries, then every read.

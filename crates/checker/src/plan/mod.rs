@@ -145,6 +145,11 @@ impl Plan {
         0..self.subscriber_starts.len() as u32 - 1
     }
 
+    /// The honest nodes, busiest first, each with its part of the requests.
+    pub fn shares(&self) -> impl Iterator<Item = (u32, f64)> {
+        self.by_activity.iter().copied().zip(self.activity.shares())
+    }
+
     pub fn is_honest(&self, node: u32) -> bool {
         node < self.workload.network.nodes
     }

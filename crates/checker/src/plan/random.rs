@@ -26,6 +26,11 @@ impl Weighted {
         self.cumulative.last().copied().unwrap_or(0.0)
     }
 
+    pub fn shares(&self) -> impl Iterator<Item = f64> {
+        let before = [&0.0].into_iter().chain(&self.cumulative);
+        self.cumulative.iter().zip(before).map(|(sum, before)| (sum - before) / self.total())
+    }
+
     pub fn pick(&self, rng: &mut Rng) -> u32 {
         let point = rng.f64() * self.total();
         self.cumulative.partition_point(|&sum| sum < point) as u32

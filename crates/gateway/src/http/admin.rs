@@ -1,5 +1,7 @@
 //! The operator's calls.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -29,8 +31,8 @@ pub async fn status(admin: Admin) -> Result<Json<Value>> {
     Ok(Json(chat.service.report(|| chat.fault()).await?))
 }
 
-pub async fn peers(admin: Admin) -> Result<Json<Value>> {
-    Ok(Json(json!({ "peers": admin.service()?.peers().await? })))
+pub async fn peers(admin: Admin) -> Result<impl IntoResponse> {
+    Ok(Json(BTreeMap::from([("peers", admin.service()?.peers().await?)])))
 }
 
 pub async fn peer(admin: Admin, uri: Uri) -> Result<Json<ledger::PeerReport>> {

@@ -14,6 +14,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::author::Author;
 use super::link::{self, Link, Ticket};
+use super::senders::Senders;
 use checker::plan::{Lane, Op, OpKind, Plan, Schedule};
 use checker::workload::AdversaryKind;
 use checker::{Checker, DRAIN, Latencies, PATIENCE, PublishId};
@@ -38,6 +39,9 @@ pub struct Target {
     pub plan: Arc<Plan>,
     /// By node number. `None` for a node that another machine drives.
     pub endpoints: Vec<Option<Endpoint>>,
+    pub senders: Senders,
+    /// Whether honest nodes are asked for their streams' notices.
+    pub hears_notices: bool,
     pub topic_names: Vec<String>,
     pub stores: Arc<Set<NodeId>>,
     /// When the traffic starts.
@@ -47,6 +51,18 @@ pub struct Target {
 impl Target {
     pub fn endpoint(&self, node: usize) -> &Endpoint {
         self.endpoints[node].as_ref().expect("only this machine's nodes are asked")
+    }
+
+    /// The node and the user of one of [`State::links`].
+    pub fn user(&self, link: usize) -> (u32, &Endpoint) {
+        match link.checked_sub(self.endpoints.len()).map(|at| &self.senders.all()[at]) {
+            Some((node, endpoint)) => (*node, endpoint),
+            None => (link as u32, self.endpoint(link)),
+        }
+    }
+
+    fn link_for(&self, op: &Op) -> usize {
+        self.senders.pick(op).map_or(op.node as usize, |at| self.endpoints.len() + at)
     }
 
     fn drives(&self, node: u32) -> bool {
@@ -120,9 +136,11 @@ pub struct Driver {
 
 pub struct State {
     pub checker: Checker,
-    /// By node number.
+    /// The admins' by node number, and then those of the further senders.
     pub links: Vec<Link>,
     pub counts: Counts,
+    /// The refusals among those, by what was refused and why.
+    pub causes: Map<String, usize>,
     /// How late each operation was offered.
     pub lag: Latencies,
     /// Every operation that was due earlier has been offered.
@@ -141,13 +159,14 @@ pub struct Counts {
 impl Driver {
     pub fn new(target: Arc<Target>, lane: Lane) -> Arc<Self> {
         let plan = &target.plan;
-        let mut links: Vec<Link> = target.endpoints.iter().map(|_| Link::default()).collect();
+        let users = target.endpoints.len() + target.senders.all().len();
+        let mut links: Vec<Link> = (0..users).map(|_| Link::default()).collect();
         for topic in plan.topics().skip(lane.index as usize).step_by(lane.of as usize) {
             plan.subscribers(topic).iter().for_each(|&node| links[node as usize].want(topic));
         }
         let checker = Checker::new(plan.clone(), lane, target.stores.clone());
-        let (counts, lag, offered_until) = Default::default();
-        let state = State { checker, links, counts, lag, offered_until };
+        let (counts, causes, lag, offered_until) = Default::default();
+        let state = State { checker, links, counts, causes, lag, offered_until };
         Arc::new(Self { target, lane, state: Mutex::new(state) })
     }
 
@@ -164,7 +183,11 @@ impl Driver {
             if self.target.plan.gang(node).is_none_or(|gang| gang.kind != AdversaryKind::Sybil) {
                 sleep_until(at.into()).await;
                 at += pause;
-                tokio::spawn(link::maintain(self.clone(), node));
+                let further =
+                    self.target.senders.of(node).map(|it| self.target.endpoints.len() + it);
+                for link in further.chain([node as usize]) {
+                    tokio::spawn(link::maintain(self.clone(), link));
+                }
             }
         }
     }
@@ -222,7 +245,7 @@ impl Driver {
                     }
                     OpKind::Read => Ticket::Read(state.checker.read(&op, now)),
                 };
-                state.links[op.node as usize].send(ticket, op.topic);
+                state.links[target.link_for(&op)].send(ticket, op.topic);
                 state.lag.add((now - op.due).as_micros().try_into().ok());
             }
             state.offered_until = schedule.peek().map_or(Duration::MAX, |(op, _)| op.due);
@@ -262,11 +285,11 @@ impl Driver {
             }
             // A request's time counts from when its sybil was there to take it.
             wait_for_none(PATIENCE, || self.state().links[node as usize].unsent()).await;
-            link::withdraw(&mut self.state(), node, self.target.now());
+            link::withdraw(&mut self.state(), node as usize, self.target.now());
             wait_for_none(PATIENCE, || self.state().links[node as usize].unanswered()).await;
         };
         tokio::select! {
-            () = link::maintain(self.clone(), node) => {}
+            () = link::maintain(self.clone(), node as usize) => {}
             () = spent => {}
         }
     }

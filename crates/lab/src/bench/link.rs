@@ -1,4 +1,4 @@
-//! One lane's WebSocket to one node: requests out, answers to the checker, and reconnection.
+//! One lane's WebSocket for one user: requests out, answers to the checker, and reconnection.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -22,6 +22,8 @@ use checker::{Outcome, PublishId, ReadId, Seen};
 const SUBSCRIBING: usize = 64;
 /// Requests encoded between two writes. The rest wait in the queue, at a few bytes each.
 const BATCH: usize = 1024;
+/// A subscription's latest notices, refusals and starts that are kept.
+const MAX_NEWS: usize = 6;
 /// The pause before a failed connection or a refused request is tried again.
 pub const RETRY: Duration = Duration::from_millis(200);
 
@@ -74,6 +76,15 @@ struct Subscription {
     /// Where to resume. `None` until it has been live.
     cursor: Option<String>,
     live: bool,
+    last_delivery: Option<Duration>,
+    news: VecDeque<(Duration, String)>,
+}
+
+impl Subscription {
+    fn note(&mut self, now: Duration, news: &str) {
+        self.news.drain(..self.news.len().saturating_sub(MAX_NEWS - 1));
+        self.news.push_back((now, news.to_owned()));
+    }
 }
 
 impl Link {
@@ -101,6 +112,12 @@ impl Link {
     /// Subscriptions that are not live.
     pub fn unsubscribed(&self) -> usize {
         self.unasked.len() + self.refused.len() + self.subscribing
+    }
+
+    /// What is known of a subscription, for one who traces a message that it has missed.
+    pub fn describe(&self, topic: u32) -> String {
+        let Subscription { cursor, live, last_delivery, news } = &self.subscriptions[&topic];
+        format!("live: {live}; last delivery: {last_delivery:.3?}; {news:.3?}; cursor: {cursor:?}")
     }
 
     /// Requests die with their connection and are never repeated. Subscriptions resume.
@@ -155,17 +172,17 @@ impl Stamper {
 }
 
 /// Takes back the requests that still wait for a sybil to start, which is the lab's own failure.
-pub fn withdraw(state: &mut State, node: u32, now: Duration) {
-    end_queued(state, node, now, Outcome::Unsent);
+pub fn withdraw(state: &mut State, link: usize, now: Duration) {
+    end_queued(state, link, now, Outcome::Unsent);
 }
 
 fn end_queued(
     State { checker, links, .. }: &mut State,
-    node: u32,
+    link: usize,
     now: Duration,
     outcome: Outcome,
 ) {
-    let link = &mut links[node as usize];
+    let link = &mut links[link];
     for (ticket, _) in link.queue.drain(..) {
         match ticket {
             Ticket::Publish(id) => checker.publish_refused(id, now, outcome),
@@ -176,10 +193,11 @@ fn end_queued(
     }
 }
 
-/// Keeps the connection to `node` up, for ever.
-pub async fn maintain(driver: Arc<Driver>, node: u32) {
+/// Keeps the connection of one of [`State::links`] up, for ever.
+pub async fn maintain(driver: Arc<Driver>, link: usize) {
+    let (node, _) = driver.target.user(link);
     loop {
-        let Err(error) = converse(&driver, node).await;
+        let Err(error) = converse(&driver, link).await;
         if let Error::Protocol(detail) = &error {
             driver
                 .state()
@@ -188,24 +206,28 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
                 .add(Violation::Garbled, || format!("n{node}: {detail}"));
         }
         if driver.target.plan.gang(node).is_some_and(|gang| gang.kind == AdversaryKind::Sybil) {
-            withdraw(&mut driver.state(), node, driver.target.now());
+            withdraw(&mut driver.state(), link, driver.target.now());
         }
-        driver.state().links[node as usize].reset(&error);
+        driver.state().links[link].reset(&error);
         sleep(RETRY).await;
     }
 }
 
-async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
-    let opened = connection::open(driver.target.endpoint(node as usize)).await;
+async fn converse(driver: &Driver, link: usize) -> Result<Infallible, Error> {
+    let (node, endpoint) = driver.target.user(link);
+    let opened = match driver.target.hears_notices && driver.target.plan.is_honest(node) {
+        true => connection::open_with_notices(endpoint).await,
+        false => connection::open(endpoint).await,
+    };
     // A node that admits nobody has refused all who were waiting for it.
     if let Err(Error::Refused(why)) = &opened {
-        end_queued(&mut driver.state(), node, driver.target.now(), outcome(why.code));
+        end_queued(&mut driver.state(), link, driver.target.now(), outcome(why.code));
     }
     let (sender, receiver, hello) = opened?;
     let stamper = Stamper::new(&hello);
     let Err(error) = tokio::select! {
-        failure = write(driver, node, sender, stamper) => failure,
-        failure = read(driver, node, receiver) => failure,
+        failure = write(driver, link, sender, stamper) => failure,
+        failure = read(driver, link, receiver) => failure,
     };
     // A connection that merely breaks shows as a fault, a failed node or silence.
     if !matches!(error, Error::Connection(_)) {
@@ -216,16 +238,16 @@ async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
 
 async fn write(
     driver: &Driver,
-    node: u32,
+    link: usize,
     mut sender: Sender,
     mut stamper: Stamper,
 ) -> Result<Infallible, Error> {
-    let wake = driver.state().links[node as usize].wake.clone();
+    let wake = driver.state().links[link].wake.clone();
     let (mut payload, mut retry_at) = (String::new(), Instant::now());
     loop {
         let (more, refused) = {
             let State { checker, links, .. } = &mut *driver.state();
-            let (link, target) = (&mut links[node as usize], &driver.target);
+            let (link, target) = (&mut links[link], &driver.target);
             if !link.refused.is_empty() && retry_at <= Instant::now() {
                 link.unasked.append(&mut link.refused);
                 retry_at = Instant::now() + RETRY;
@@ -274,34 +296,54 @@ async fn write(
     }
 }
 
-async fn read(driver: &Driver, node: u32, mut receiver: Receiver) -> Result<Infallible, Error> {
+async fn read(driver: &Driver, link: usize, mut receiver: Receiver) -> Result<Infallible, Error> {
+    let (node, _) = driver.target.user(link);
     let honest = driver.target.plan.is_honest(node);
     loop {
         let batch = receiver.next().await?;
         let (now, state) = (driver.target.now(), &mut *driver.state());
         for item in batch.answers() {
             let (tag, answer) = match item? {
-                (wire::CONNECTION, Answer::Hello(_)) => continue,
+                (wire::CONNECTION, Answer::Hello(_)) | (_, Answer::Verified(_)) => continue,
                 (wire::CONNECTION, Answer::Refused(refusal)) => return Err(refusal.into()),
                 other => other,
             };
-            match answer {
+            match &answer {
                 _ if !honest => {}
                 Answer::Published(_) => state.counts.acknowledged += 1,
                 Answer::Page(_) => state.counts.pages += 1,
                 Answer::Event { .. } => state.counts.delivered += 1,
-                Answer::Refused(_) => state.counts.refused += 1,
+                Answer::Refused(why) => {
+                    state.counts.refused += 1;
+                    *state.causes.entry(cause(tag, &why.message)).or_default() += 1;
+                }
                 _ => {}
             }
-            take(state, node, now, tag, answer)
+            take(state, (node, link), now, tag, answer)
                 .ok_or_else(|| Error::Protocol(format!("it does not fit the request {tag}")))?;
         }
     }
 }
 
+/// A refusal's first clause says whose trouble it is, and the rest is advice.
+fn cause(tag: Tag, message: &str) -> String {
+    let what = match Ticket::from_tag(tag) {
+        Some(Ticket::Publish(_)) => "publishes",
+        Some(Ticket::Read(_)) => "pages",
+        _ => "subscriptions",
+    };
+    format!("{what}, as {}", message.split([';', ',']).next().unwrap_or_default())
+}
+
 /// Hands an answer to the checker. `None` if nothing of the kind was asked.
-fn take(state: &mut State, node: u32, now: Duration, tag: Tag, answer: Answer<'_>) -> Option<()> {
-    let (checker, link) = (&mut state.checker, &mut state.links[node as usize]);
+fn take(
+    state: &mut State,
+    (node, link): (u32, usize),
+    now: Duration,
+    tag: Tag,
+    answer: Answer<'_>,
+) -> Option<()> {
+    let (checker, link) = (&mut state.checker, &mut state.links[link]);
     let ticket = Ticket::from_tag(tag)?;
     if !matches!(ticket, Ticket::Subscription { .. }) {
         link.unanswered = link.unanswered.checked_sub(1)?;
@@ -322,17 +364,24 @@ fn take(state: &mut State, node: u32, now: Duration, tag: Tag, answer: Answer<'_
             checker.read_refused(id, now, outcome(why.code))
         }
         (Ticket::Subscription { topic }, Answer::Subscribed { cursor }) => {
-            link.settle(topic, true)?.cursor.get_or_insert_with(|| cursor.to_owned());
+            let subscription = link.settle(topic, true)?;
+            subscription.cursor.get_or_insert_with(|| cursor.to_owned());
+            subscription.note(now, "subscribed");
             checker.subscribed(node, topic, now);
         }
         (Ticket::Subscription { topic }, Answer::Event { message, cursor }) => {
-            cursor.clone_into(link.subscriptions.get_mut(&topic)?.cursor.as_mut()?);
+            let subscription = link.subscriptions.get_mut(&topic)?;
+            cursor.clone_into(subscription.cursor.as_mut()?);
+            subscription.last_delivery = Some(now);
             checker.delivered(node, topic, now, seen(&message));
         }
         (Ticket::Subscription { topic }, Answer::Refused(why)) => {
-            link.settle(topic, false)?;
+            link.settle(topic, false)?.note(now, &why.message);
             link.refused.push(topic);
             link.trouble = Some(why.to_string());
+        }
+        (Ticket::Subscription { topic }, Answer::Notice(notice)) => {
+            link.subscriptions.get_mut(&topic)?.note(now, &format!("{notice:?}"))
         }
         _ => return None,
     }

@@ -6,6 +6,7 @@ mod faults;
 pub(crate) mod link;
 pub(crate) mod observer;
 pub(crate) mod readback;
+pub(crate) mod senders;
 mod stages;
 
 use std::fs::File;

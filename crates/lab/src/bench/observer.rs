@@ -98,9 +98,21 @@ impl Observer {
 
     /// Reads the ledgers of `nodes`, and describes those that did not answer.
     pub async fn audit(&self, nodes: impl IntoIterator<Item = usize>) -> Vec<String> {
+        self.audit_links(nodes, |_| true).await
+    }
+
+    /// The same, but of the honest peers it heeds only those that are `chosen`.
+    pub async fn audit_links(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+        chosen: impl Fn(usize) -> bool,
+    ) -> Vec<String> {
+        let is_heeded =
+            |it: &client::Peer| self.members.get_index_of(&NodeId(it.id.0)).is_none_or(&chosen);
         let ask = async |node: usize| {
             let peers = self.members[node].endpoint().peers().await;
-            let noted = peers.map(|peers| peers.into_iter().for_each(|peer| self.note(node, peer)));
+            let peers = peers.map(|all| all.into_iter().filter(is_heeded));
+            let noted = peers.map(|peers| peers.for_each(|peer| self.note(node, peer)));
             noted.err().map(|error| format!("n{node} does not list its peers: {error}"))
         };
         join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()

@@ -64,6 +64,8 @@ impl Bench {
             endpoints: endpoints.into_iter().map(Some).collect(),
             topic_names: plan.topics().map(Plan::topic_name).collect(),
             stores: Arc::new(members.iter().filter(|m| m.is_store()).map(|m| m.id).collect()),
+            senders: <_>::default(),
+            hears_notices: false,
             start: OnceLock::new(),
             plan,
         });

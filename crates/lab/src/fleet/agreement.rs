@@ -3,6 +3,9 @@
 //!
 //! An answer shows some moment between the question and itself. So only one that came within the
 //! 10 s proves agreement, and only one that was asked for after them disproves it.
+//!
+//! Reading every ledger of a large network would halve what it serves, just when it is to recover.
+//! So only the links among a sample of its nodes are compared.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -16,6 +19,14 @@ use checker::{AGREE_WITHIN, Violation, Violations};
 
 /// A busy machine's nodes list their peers within this time.
 const TIMELY: Duration = Duration::from_secs(2);
+
+/// Beyond so many nodes, one in [`ONE_IN`] is read.
+const FEW_NODES: usize = 100;
+const ONE_IN: u8 = 3;
+
+fn is_sampled(node: usize, nodes: usize) -> bool {
+    nodes <= FEW_NODES || base::short_hash(&(node as u64).to_le_bytes())[0].is_multiple_of(ONE_IN)
+}
 
 /// One end of a link, and the sum of its checkpoint's totals, which only grows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,6 +53,7 @@ enum Answer {
     Timely,
     Late,
     None,
+    Unasked,
 }
 
 /// One look at a node: each peer, with the height of their checkpoint.
@@ -72,11 +84,19 @@ pub struct Counts {
 }
 
 impl Agreement {
-    /// `nodes` are this machine's, in order.
-    pub async fn observe(observer: &Observer, nodes: &[usize], heal: Instant) -> Self {
+    /// `nodes` are this machine's, in order, of so many `in_all`.
+    pub async fn observe(
+        observer: &Observer,
+        nodes: &[usize],
+        in_all: usize,
+        heal: Instant,
+    ) -> Self {
         let read = async |node: usize, at: Instant| {
+            if !is_sampled(node, in_all) {
+                return Reading { answer: Answer::Unasked, heights: Vec::new() };
+            }
             tokio::time::sleep_until(at.into()).await;
-            if !observer.audit([node]).await.is_empty() {
+            if !observer.audit_links([node], |peer| is_sampled(peer, in_all)).await.is_empty() {
                 return Reading { answer: Answer::None, heights: Vec::new() };
             }
             let answer = if at.elapsed() <= TIMELY { Answer::Timely } else { Answer::Late };

@@ -5,7 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::sample::{Keyed, Sample};
-use checker::{Doubt, LooseEnds, Tally};
+use checker::{Doubt, LooseEnds, Miss, Tally};
+
+/// How the name begins of a run's file of missed deliveries, in a machine's folder.
+pub const MISSED: &str = "missed-";
+const MAX_LISTED: usize = 40;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Deliveries {
@@ -39,9 +43,15 @@ impl Deliveries {
     }
 }
 
-/// Adds the missed deliveries to `tally`. Returns whether their number is an estimate.
-pub fn settle(parts: &BTreeMap<usize, Deliveries>, machines: usize, tally: &mut Tally) -> bool {
-    let mut estimated = false;
+/// Adds the missed deliveries to `tally`, and some that never came to `notes`. Returns whether their
+/// number is an estimate.
+pub fn settle(
+    parts: &BTreeMap<usize, Deliveries>,
+    machines: usize,
+    tally: &mut Tally,
+    notes: &mut Vec<String>,
+) -> bool {
+    let (mut estimated, most_notes) = (false, notes.len() + MAX_LISTED);
     for Deliveries { doubts, .. } in parts.values() {
         for doubt @ &Doubt { publish, origin, subscriber, missed, miss } in &doubts.items {
             let Some(Deliveries { unacknowledged, .. }) = parts.get(&(origin as usize % machines))
@@ -51,9 +61,16 @@ pub fn settle(parts: &BTreeMap<usize, Deliveries>, machines: usize, tally: &mut 
             let thinness = doubts.thinness.max(unacknowledged.thinness);
             estimated |= thinness.weight() > 1;
             if thinness.keeps(doubt) && unacknowledged.items.binary_search(&publish).is_err() {
+                let describe = || format!("publish {publish} from n{origin}, to n{subscriber}");
+                if miss != Miss::Late && notes.len() < most_notes {
+                    let machine = subscriber as usize % machines;
+                    notes.push(format!(
+                        "never came: {}; see {MISSED}* on machine {machine}",
+                        describe()
+                    ));
+                }
                 for _ in 0..u64::from(missed) * thinness.weight() {
                     tally.deliveries.add(None);
-                    let describe = || format!("publish {publish} from n{origin}, to n{subscriber}");
                     miss.report(&mut tally.violations, describe);
                 }
             }
@@ -76,7 +93,7 @@ mod tests {
         let mut parts = BTreeMap::from([(0, origin.into()), (1, other.into())]);
         parts.values_mut().for_each(|part: &mut Deliveries| part.fit(bytes));
         let mut tally = Tally::default();
-        let estimated = settle(&parts, 2, &mut tally);
+        let estimated = settle(&parts, 2, &mut tally, &mut Vec::new());
         (tally.deliveries.count(), estimated)
     }
 

@@ -1,6 +1,7 @@
 //! One machine's share of a run: its users' requests, and its nodes' costs.
 
 use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -8,8 +9,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use base::Map;
 use client::Endpoint;
+use futures_util::{StreamExt, stream};
 
 use super::agreement::Agreement;
+use super::deliveries::MISSED;
 use super::machine::Meter;
 use super::timing::{Phase, Timing};
 use super::{Hosts, Part, START};
@@ -17,16 +20,23 @@ use crate::bench::driver::{Driver, Target, wait_for_none};
 use crate::bench::link::Link;
 use crate::bench::observer::Observer;
 use crate::bench::readback::read_back;
+use crate::bench::senders::Senders;
 use crate::cluster::{Manifest, Member, Role, founding_in, network_in};
 use checker::Usage;
-use checker::plan::{Lane, Plan};
+use checker::plan::{Lane, Op, Plan};
 use checker::workload::{AdversaryKind, Workload};
-use checker::{Ledgers, Violation};
+use checker::{Ledgers, Unobserved, Violation};
 
 /// The nodes' counters are first read this long before the traffic.
 const LEAD: Duration = Duration::from_secs(1);
 /// On each machine, since all of them read back at once.
 const READERS: usize = 1;
+/// No stage takes longer, beyond the traffic's own time. One that would is left out, and reported.
+const LONGEST_STAGE: Duration = Duration::from_secs(150);
+/// Nodes that are asked for their status at a time.
+const ASKED: usize = 16;
+/// Lines in a file of missed deliveries.
+const MAX_MISSED: usize = 100_000;
 
 /// Drives the nodes that run in `dir`, with traffic from `start` on. Subscribes in the time before.
 /// If a partition is to `heal`, the ledgers are read then and 10 s later.
@@ -36,11 +46,13 @@ pub async fn drive(
     hosts: &Hosts,
     start: SystemTime,
     heal: Option<SystemTime>,
+    has_one_sender: bool,
 ) -> Result<Part> {
     let members = ready_nodes(dir, start).await?;
     let mut plan = Plan::new(workload)?;
     plan.keep_subscribers(|node| hosts.runs(node as usize));
-    let own: Vec<usize> = hosts.own(plan.workload.network.nodes as usize).collect();
+    let in_all = plan.workload.network.nodes as usize;
+    let own: Vec<usize> = hosts.own(in_all).collect();
     let pids: Vec<_> = own.iter().map(|&node| (node, members[node].pid)).collect();
     let network = network_in(dir)?;
     // The first reads counters, and the second ledgers.
@@ -49,11 +61,16 @@ pub async fn drive(
     // Each run has topics of its own, so that one network can serve many.
     let run = start.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let name = |topic| format!("{}-{run}", Plan::topic_name(topic));
-    let mut wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
+    let wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
     let heal = heal.map(|heal| heal.duration_since(start)).transpose();
     let heal = heal.ok().context("the heal is before the start")?;
     let (start, duration) = (Instant::now() + wait, plan.workload.duration());
+    let enrols = |node| !has_one_sender && hosts.runs(node);
+    let senders = Senders::enrol(&plan, &members, enrols, (run, start - wait * 3 / 4)).await;
+    let mut wait = start.saturating_duration_since(Instant::now());
     let target = Arc::new(Target {
+        senders,
+        hears_notices: true,
         endpoints: endpoints(&plan, &members, hosts)?,
         topic_names: plan.topics().map(name).collect(),
         stores: Arc::new(members.iter().filter(|m| m.is_store()).map(|m| m.id).collect()),
@@ -102,11 +119,14 @@ pub async fn drive(
     // Reading the ledgers takes seconds of CPU, which must not hold up the requests.
     let (runtime, nodes) = (tokio::runtime::Handle::current(), own.clone());
     let agree = tokio::task::spawn_blocking(move || {
-        let observe = |heal| runtime.block_on(Agreement::observe(&auditor, &nodes, start + heal));
+        let observe =
+            |heal| runtime.block_on(Agreement::observe(&auditor, &nodes, in_all, start + heal));
         (heal.map(observe).unwrap_or_default(), auditor)
     });
+    let mut unobserved = Unobserved::default();
     let traffic = async {
         let offer = driver.clone().offer_these(schedule.into_iter());
+        let offer = bounded("the traffic", duration, offer, &mut unobserved);
         let (_, spent, agreed) = tokio::join!(offer, measure, agree);
         driver.clone().await_deliveries().await;
         driver.clone().drain().await;
@@ -125,12 +145,19 @@ pub async fn drive(
     let (agreement, auditor) = agreed?;
     timing.traffic.load = load;
 
-    let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
-    let unlisted = auditor.audit(own.clone()).await;
-    let read_back = read_back(driver.clone(), own, READERS).await;
+    if let Err(error) = write_missed(&driver, &dir.join(format!("{MISSED}{run}"))) {
+        eprintln!("cannot write the missed deliveries: {error}");
+    }
+    let peaks = peaks(own.iter().map(|&node| &members[node]));
+    let mut peaks = bounded("the nodes' peaks", Duration::ZERO, peaks, &mut unobserved).await;
+    let unlisted = auditor.audit(own.clone());
+    let unlisted = bounded("the last audit", Duration::ZERO, unlisted, &mut unobserved).await;
+    let read_back = read_back(driver.clone(), own, READERS);
+    let read_back = bounded("reading back", Duration::ZERO, read_back, &mut unobserved).await;
 
     let state = &mut *driver.state();
     let mut tally = state.checker.tally();
+    tally.unobserved.merge(unobserved);
     observer.add_findings(&mut tally);
     auditor.add_findings(&mut tally);
     let mut costs = observer.costs();
@@ -149,6 +176,8 @@ pub async fn drive(
         ("machines", 1.0),
         ("messages_read_back", read_back as f64),
         ("relay_cpu_s", relay_cpu_s),
+        ("further_senders", target.senders.all().len() as f64),
+        ("further_senders_lacking", target.senders.lacking as f64),
         ("subscriptions_late", late as f64),
     ];
     Ok(Part {
@@ -166,6 +195,38 @@ pub async fn drive(
         sums: sums.into_iter().map(|(name, figure)| (name.to_owned(), figure)).collect(),
         peaks,
     })
+}
+
+/// Gives up a `stage` that takes far more than its `usual` time.
+async fn bounded<T: Default>(
+    name: &str,
+    usual: Duration,
+    stage: impl Future<Output = T>,
+    unobserved: &mut Unobserved,
+) -> T {
+    tokio::time::timeout(usual + LONGEST_STAGE, stage).await.unwrap_or_else(|_| {
+        unobserved.add(&format!("machines on which {name} did not end"), 1);
+        T::default()
+    })
+}
+
+/// A line for each message that has not come, though it may have been refused on another machine.
+fn write_missed(driver: &Driver, path: &Path) -> std::io::Result<()> {
+    let state = driver.state();
+    let mut missed = state.checker.missed().take(MAX_MISSED).peekable();
+    if missed.peek().is_none() {
+        return Ok(());
+    }
+    let mut file = BufWriter::new(std::fs::File::create(path)?);
+    for (number, Op { due, node, topic, .. }, subscriber) in missed {
+        let name = &driver.target.topic_names[topic as usize];
+        let stream = state.links[subscriber as usize].describe(topic);
+        writeln!(
+            file,
+            "publish {number} from n{node}, to n{subscriber}: in {name} at {due:.3?}; {stream}"
+        )?;
+    }
+    file.flush()
 }
 
 /// Waits for `fleet up` to say that this machine's nodes are ready.
@@ -202,9 +263,11 @@ fn endpoints(plan: &Plan, members: &[Member], hosts: &Hosts) -> Result<Vec<Optio
 /// The most neighbours and memory that a relay and a store have.
 async fn peaks(members: impl Iterator<Item = &Member>) -> BTreeMap<String, f64> {
     let mut peaks = BTreeMap::<String, f64>::new();
-    for member in members {
+    let ask = |it| async move { (it, Member::endpoint(it).status().await) };
+    let mut answers = stream::iter(members).map(ask).buffer_unordered(ASKED);
+    while let Some((member, status)) = answers.next().await {
         let role = if member.is_store() { "store" } else { "relay" };
-        let neighbours = member.endpoint().status().await.map_or(0, |status| status.neighbours);
+        let neighbours = status.map_or(0, |status| status.neighbours);
         let megabytes = Usage::of(member.pid).map_or(0.0, |usage| usage.peak_rss_mb);
         for (what, figure) in [("neighbours", neighbours as f64), ("mb", megabytes)] {
             let peak = peaks.entry(format!("most_{what}_on_a_{role}")).or_default();

@@ -122,7 +122,7 @@ pub fn merge(workload: &Workload, parts: Vec<Part>, outages: &[Outage]) -> Resul
     if !missing.is_empty() {
         notes.push(format!("{} of {machines} parts are missing: {missing:?}", missing.len()));
     }
-    if deliveries::settle(&deliveries, machines, &mut tally) {
+    if deliveries::settle(&deliveries, machines, &mut tally, &mut notes) {
         notes.push("so many deliveries were in doubt that a sample of them was checked".into());
     }
     let ends = agreement::check(&agreements, machines, &mut tally.violations);

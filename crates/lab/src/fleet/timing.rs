@@ -1,5 +1,6 @@
 //! Where a run's time went: when each machine ended each phase, and what its cores did meanwhile.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const STEP: Duration = Duration::from_secs(2);
 /// The timeline stops here, so that a part stays small.
 const MAX_STEPS: usize = 150;
+/// Further ones count only in the totals.
+const MAX_CAUSES: usize = 16;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Phase {
@@ -29,13 +32,17 @@ pub struct Timing {
     /// From the start of the traffic.
     pub last_delivery_s: f32,
     pub steps: Vec<Step>,
+    /// What was refused, and why.
+    pub causes: Vec<String>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Step {
     busy_percent: u8,
     answered: u32,
     refused: u32,
+    /// How many of those had each of [`Timing::causes`].
+    by_cause: Vec<u32>,
 }
 
 impl Timing {
@@ -45,6 +52,7 @@ impl Timing {
         let began = Instant::now();
         let (mut seen, mut at_step, mut cores) =
             (Counts::default(), Counts::default(), Cores::now());
+        driver.state().causes.values_mut().for_each(|it| *it = 0);
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let (now, counts) = (began.elapsed(), driver.state().counts);
@@ -57,7 +65,12 @@ impl Timing {
             seen = counts;
             while self.steps.len() < MAX_STEPS && now >= STEP * (self.steps.len() as u32 + 1) {
                 let then = std::mem::replace(&mut cores, Cores::now());
+                let causes = &mut driver.state().causes;
+                let known = self.causes.len();
+                self.causes.extend(causes.keys().take(MAX_CAUSES).skip(known).cloned());
+                let by_cause = causes.values_mut().take(MAX_CAUSES).map(std::mem::take);
                 self.steps.push(Step {
+                    by_cause: by_cause.map(|it| it as u32).collect(),
                     busy_percent: cores.busy_percent_since(then) as u8,
                     answered: (answered(counts) - answered(at_step)) as u32,
                     refused: (counts.refused - at_step.refused) as u32,
@@ -84,7 +97,7 @@ pub fn describe(name: &str, unit: &str, mut phases: Vec<(f32, Load)>) -> [String
 
 /// A line for every step in which some machine's users were answered.
 pub fn timeline(machines: &[&Timing]) -> impl Iterator<Item = String> {
-    (0..MAX_STEPS).filter_map(|at| {
+    (0..MAX_STEPS).filter_map(move |at| {
         let steps = || machines.iter().filter_map(|it| it.steps.get(at));
         let sum = |of: fn(&Step) -> u32| steps().map(of).sum::<u32>();
         let (answered, refused) = (sum(|it| it.answered), sum(|it| it.refused));
@@ -92,8 +105,16 @@ pub fn timeline(machines: &[&Timing]) -> impl Iterator<Item = String> {
         busy.sort_unstable();
         let (half, most) = (busy.get(busy.len() / 2)?, busy.get(busy.len() * 9 / 10)?);
         let end = (STEP * (at as u32 + 1)).as_secs();
+        let mut causes = BTreeMap::<&str, u32>::new();
+        for Timing { causes: names, steps, .. } in machines {
+            let counts = steps.get(at).into_iter().flat_map(|it| &it.by_cause);
+            for (name, count) in names.iter().zip(counts).filter(|it| *it.1 > 0) {
+                *causes.entry(name).or_default() += count;
+            }
+        }
+        let causes: String = causes.iter().map(|(name, count)| format!("; {count} {name}")).collect();
         (answered + refused > 0).then(|| {
-            format!("by {end} s: {answered} answered, {refused} refused; busy {half}% at the median, {most}% at nine tenths")
+            format!("by {end} s: {answered} answered, {refused} refused; busy {half}% at the median, {most}% at nine tenths{causes}")
         })
     })
 }
