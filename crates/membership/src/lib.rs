@@ -35,7 +35,7 @@ pub use charter::{Charter, Namespace, Topics};
 pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member, Seat};
 pub use directory::{Directory, Store};
 pub use error::Error;
-pub use gossip::{Action, Gossip, Note};
+pub use gossip::{Action, Gossip, Note, Pack};
 pub use heirs::{Heirs, MAX_HEIRS};
 pub use invitation::Invitation;
 pub use record::Record;

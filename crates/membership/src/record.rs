@@ -356,10 +356,12 @@ impl Record {
         Ok(())
     }
 
-    /// Makes it cheaper to [`check`](Self::check) each of `records`.
+    /// Makes it free to [`check`](Self::check) each of `records`, if all are good.
     pub(crate) fn prepare(records: &[Self], verifier: &Verifier) {
         let unchecked = records.iter().filter(|it| it.0.good_in.get() != Some(&verifier.network));
-        verifier.prepare(|verifier| unchecked.for_each(|it| _ = it.check_signatures(verifier)));
+        if verifier.together(|all| unchecked.clone().try_for_each(|it| it.check_signatures(all))) {
+            unchecked.for_each(|it| _ = it.0.good_in.set(verifier.network));
+        }
     }
 
     fn check_signatures(&self, verifier: &Verifier) -> Result<(), Error> {

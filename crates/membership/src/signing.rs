@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
 
-use base::{Identity, NetworkId, Signature, codec};
+use base::{Identity, Map, NetworkId, Signature, codec};
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use serde::Serialize;
 
@@ -52,15 +52,15 @@ fn message(network: &NetworkId, purpose: Purpose, body: &impl Serialize) -> Vec<
 #[derive(Default)]
 pub struct Remembered(Mutex<HashSet<[u8; 16]>>);
 
-/// A signature and its hash.
-type Unchecked = ([u8; 16], batch::Item);
+/// Signatures by their hashes.
+type Unchecked = Map<[u8; 16], batch::Item>;
 
 pub struct Verifier<'a> {
     pub charter: &'a Charter,
     pub network: NetworkId,
     remembered: &'a Remembered,
     /// While set, signatures are only gathered here.
-    gathered: Option<RefCell<Vec<Unchecked>>>,
+    gathered: Option<RefCell<Unchecked>>,
 }
 
 impl<'a> Verifier<'a> {
@@ -83,7 +83,7 @@ impl<'a> Verifier<'a> {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
         let item = batch::Item::from((VerificationKeyBytes::from(signer), signature, &message));
         match &self.gathered {
-            Some(gathered) => gathered.borrow_mut().push((hash, item)),
+            Some(gathered) => _ = gathered.borrow_mut().insert(hash, item),
             None => {
                 item.verify_single().map_err(|_| Error::BadSignature)?;
                 self.remembered.extend([hash]);
@@ -92,20 +92,23 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
-    /// Makes the checks that `rehearse` asks for cheap, if all their signatures are good, by
-    /// checking those together. What `rehearse` is told means nothing.
-    pub fn prepare(&self, rehearse: impl FnOnce(&Verifier)) {
+    /// Whether `checks` pass, with all the signatures that they ask for checked together.
+    pub fn together(&self, checks: impl FnOnce(&Verifier) -> Result<(), Error>) -> bool {
         let gathering = Verifier { gathered: Some(RefCell::default()), ..*self };
-        rehearse(&gathering);
+        if checks(&gathering).is_err() {
+            return false;
+        }
         let (mut batch, mut hashes) = (batch::Verifier::new(), Vec::new());
         for (hash, item) in gathering.gathered.into_iter().flat_map(RefCell::into_inner) {
             batch.queue(item);
             hashes.push(hash);
         }
         let weights = Weights(blake3::Hasher::new().update(hashes.as_flattened()).finalize_xof());
-        if hashes.len() > 1 && batch.verify(weights).is_ok() {
+        let are_good = hashes.is_empty() || batch.verify(weights).is_ok();
+        if are_good {
             self.remembered.extend(hashes);
         }
+        are_good
     }
 }
 

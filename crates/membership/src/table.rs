@@ -1,6 +1,6 @@
 //! The set of records, in buckets with digests. Clones share every bucket that they agree on.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::Seat;
 use crate::record::{Key, Listing, Offer, Record, RecordId, USUAL_BYTES};
@@ -13,9 +13,12 @@ pub type Digest = [u8; 32];
 
 #[derive(Clone, Default)]
 pub struct Bucket {
-    digest: Digest,
+    /// Made when it is first needed, since records come many at a time.
+    digest: OnceLock<Digest>,
     /// In the order of their keys.
     pub records: Vec<Record>,
+    /// Theirs, side by side, so that a search visits no record.
+    pub ids: Vec<RecordId>,
 }
 
 impl Bucket {
@@ -25,9 +28,20 @@ impl Bucket {
             return 0;
         }
         let mut salted = [0; 36];
-        salted[..32].copy_from_slice(&self.digest);
+        salted[..32].copy_from_slice(&self.whole_digest());
         salted[32..].copy_from_slice(&pull.to_le_bytes());
         u64::from_le_bytes(digest(&salted))
+    }
+
+    fn whole_digest(&self) -> Digest {
+        if self.records.is_empty() {
+            return Digest::default();
+        }
+        *self.digest.get_or_init(|| digest(self.ids.as_flattened()))
+    }
+
+    fn get(&self, key: &Key) -> Option<&Record> {
+        self.search(key).ok().map(|at| &self.records[at])
     }
 
     fn search(&self, key: &Key) -> Result<usize, usize> {
@@ -58,7 +72,7 @@ impl Table {
         if self.records().next().is_none() {
             return Digest::default();
         }
-        digest(self.0.each_ref().map(|bucket| bucket.digest).as_flattened())
+        digest(self.0.each_ref().map(|bucket| bucket.whole_digest()).as_flattened())
     }
 
     pub fn records(&self) -> impl Iterator<Item = &Record> {
@@ -66,8 +80,12 @@ impl Table {
     }
 
     pub fn get(&self, key: &Key) -> Option<&Record> {
-        let bucket = self.bucket(key.bucket());
-        bucket.search(key).ok().map(|at| &bucket.records[at])
+        self.bucket(key.bucket()).get(key)
+    }
+
+    /// The record that holds the key of `record`.
+    pub fn in_place_of(&self, record: &Record) -> Option<&Record> {
+        self.bucket(record.id()[0]).get(&record.key())
     }
 
     pub fn listing(&self, seat: Seat) -> Option<&Listing> {
@@ -90,24 +108,27 @@ impl Table {
     }
 
     pub fn find(&self, id: &RecordId) -> Option<&Record> {
-        self.bucket(id[0]).records.iter().find(|record| record.id() == *id)
+        let bucket = self.bucket(id[0]);
+        bucket.ids.iter().position(|it| it == id).map(|at| &bucket.records[at])
     }
 
     /// Whether `record` beats, or adds to, the one that holds its key, if any does.
     pub fn is_news(&self, record: &Record) -> bool {
-        record.over(self.get(&record.key())).is_some()
+        record.over(self.in_place_of(record)).is_some()
     }
 
     /// Adds `record` if it is news, and says whether it was.
     pub fn insert(&mut self, record: Record) -> bool {
-        let Some(record) = record.over(self.get(&record.key())) else { return false };
+        let Some(record) = record.over(self.in_place_of(&record)) else { return false };
         let bucket = Arc::make_mut(&mut Arc::make_mut(&mut self.0)[usize::from(record.id()[0])]);
         match bucket.search(&record.key()) {
-            Ok(at) => bucket.records[at] = record,
-            Err(at) => bucket.records.insert(at, record),
+            Ok(at) => (bucket.ids[at], bucket.records[at]) = (record.id(), record),
+            Err(at) => {
+                bucket.ids.insert(at, record.id());
+                bucket.records.insert(at, record);
+            }
         }
-        let ids: Vec<_> = bucket.records.iter().map(Record::id).collect();
-        bucket.digest = digest(ids.as_flattened());
+        bucket.digest.take();
         true
     }
 }

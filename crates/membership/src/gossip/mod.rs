@@ -9,16 +9,20 @@ mod endorsement;
 mod farewell;
 mod note;
 mod own;
+mod pack;
 mod pull;
+mod saved;
 mod unrest;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Bucket, COPIES, Identity, Instant, Map, NodeId, Rate, codec};
+use base::{Bucket, COPIES, Identity, Instant, Map, NodeId, Rate};
 
+use note::BATCH;
 pub use note::Note;
+pub use pack::Pack;
 use pull::Pull;
 use unrest::Unrest;
 
@@ -27,8 +31,6 @@ use crate::record::Key;
 use crate::table::Table;
 use crate::{Abilities, Charter, Directory, Record};
 
-/// The format of saved records.
-const FORMAT: u8 = 1;
 /// Snapshots are built, and pulls begun, this often at most, after a burst of three.
 const ROUND: Duration = Duration::from_millis(400);
 const ROUNDS: Rate = Rate::new(2.5, 3.0);
@@ -83,6 +85,8 @@ pub struct Gossip {
     unpublished: bool,
     /// The table holds part of a first directory, which waits for another pull to complete it.
     partial: bool,
+    /// That directory is large, so what has been pulled of it is saved only once it is whole.
+    packing: bool,
     /// One of those records began at this node.
     originated: bool,
     /// One of them is a revocation.
@@ -119,7 +123,7 @@ pub struct Gossip {
 impl Gossip {
     /// Whether a value that was saved holds a record which is not valid under `charter`.
     pub fn is_foreign(charter: &Charter, saved: &[u8]) -> bool {
-        let Ok((FORMAT, record)) = codec::decode::<(u8, Record)>(saved) else { return false };
+        let Some(record) = saved::records(saved).pop() else { return false };
         record.check(&Directory::default().verifier(charter)).is_err()
     }
 
@@ -133,11 +137,12 @@ impl Gossip {
         let mut table = seed_directory.table().clone();
         let mut actions = VecDeque::new();
         for (key, value) in saved {
-            match codec::decode(&value) {
-                Ok((FORMAT, record)) => _ = table.insert(record),
+            let records = saved::records(&value);
+            if records.is_empty() {
                 // The neighbours have another copy.
-                _ => actions.push_back(Action::Save { key, value: None }),
+                actions.push_back(Action::Save { key, value: None });
             }
+            records.into_iter().for_each(|record| _ = table.insert(record));
         }
         // Only the first node may start from a beginning. To any other it may be an old copy, from
         // which it would make a second network with two newcomers.
@@ -146,7 +151,7 @@ impl Gossip {
         }
         // What is saved from now on must show that it is a beginning too.
         if is_beginning(&table) {
-            actions.extend(table.records().filter(is_founding).map(save));
+            actions.extend(table.records().filter(is_founding).map(saved::single));
         }
         let directory = seed_directory.successor(table);
         Self {
@@ -156,6 +161,7 @@ impl Gossip {
             directory,
             unpublished: false,
             partial: false,
+            packing: false,
             originated: false,
             revoking: false,
             reviewed: 0,
@@ -240,19 +246,35 @@ impl Gossip {
         }
         match note {
             Note::Version { sequence, version } => self.on_version(peer, sequence, version),
-            Note::Compare { pull, first, digests } => {
+            Note::Compare { pull, takes_packs: true, .. }
+                if self.directory.len() >= pack::WORTH_PACKING =>
+            {
+                self.offer_packs(now, peer, pull);
+            }
+            Note::Compare { pull, first, digests, .. } => {
                 self.on_compare(now, peer, pull, first, &digests);
             }
+            Note::WantPack { pull, first } => self.on_want_pack(now, peer, pull, first),
             Note::Want { pull, ids } => self.on_want(now, peer, pull, &ids),
             Note::Offer { pull, ids, rest } if self.is_pulling(peer, pull) => {
                 self.on_offer(now, ids, rest);
             }
             Note::Records { pull, records } if self.is_pulling(peer, pull) => {
-                self.on_records(now, records);
+                self.on_records(now, records, BATCH);
+            }
+            Note::Stores { pull, count } if self.is_pulling(peer, pull) => {
+                self.on_stores(now, count)
+            }
+            Note::Pack { pull, pack } if self.is_pulling(peer, pull) => {
+                self.on_records(now, pack.into_records().take(2 * BATCH + 1).collect(), 2 * BATCH);
             }
             Note::Busy { pull } if self.is_pulling(peer, pull) => self.fail_pull(now),
             // An answer to a pull that is over.
-            Note::Offer { .. } | Note::Records { .. } | Note::Busy { .. } => {}
+            Note::Offer { .. }
+            | Note::Records { .. }
+            | Note::Busy { .. }
+            | Note::Stores { .. }
+            | Note::Pack { .. } => {}
         }
         self.tick(now);
     }
@@ -321,17 +343,19 @@ impl Gossip {
 
     /// Adds a record that has been checked, or that this node signed.
     fn accept(&mut self, record: Record) {
-        let key = record.key();
-        if self.table.insert(record)
-            && let Some(record) = self.table.get(&key)
+        if self.table.insert(record.clone())
+            && let Some(record) = self.table.in_place_of(&record)
         {
-            self.actions.push_back(save(record));
+            self.actions.push_back(saved::single(record));
             self.unpublished = true;
             self.revoking |= record.credential().is_none();
         }
     }
 
     fn publish(&mut self) {
+        if std::mem::take(&mut self.packing) {
+            self.actions.extend(saved::packs(&self.table));
+        }
         self.review_evictions_before_revocations();
         self.past_versions.truncate(PAST_VERSIONS - 1);
         self.past_versions.push_front(self.directory.version());
@@ -370,9 +394,4 @@ fn is_beginning(table: &Table) -> bool {
 
 fn is_founding(record: &&Record) -> bool {
     matches!(record.key(), Key::Founding(_))
-}
-
-fn save(record: &Record) -> Action {
-    let (key, value) = (codec::encode(&record.key()), codec::encode(&(FORMAT, record)));
-    Action::Save { key, value: Some(value) }
 }

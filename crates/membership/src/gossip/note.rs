@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Pack;
 use crate::Record;
 use crate::record::RecordId;
 
@@ -23,6 +24,9 @@ pub enum Note {
         pull: u32,
         first: u8,
         digests: Vec<u64>,
+        /// The sender has no record, and would take `Stores` for an answer.
+        #[serde(default)]
+        takes_packs: bool,
     },
     /// The ids in the buckets that differ, up to bucket `rest` if they did not all fit.
     Offer {
@@ -42,5 +46,20 @@ pub enum Note {
     /// The asker is past its rate.
     Busy {
         pull: u32,
+    },
+    /// So many stores can be fetched in packs. A further `Compare` then finds what those left out.
+    Stores {
+        pull: u32,
+        count: u32,
+    },
+    /// For [`BATCH`] stores, by their order on the ring.
+    WantPack {
+        pull: u32,
+        first: u32,
+    },
+    /// Their listings and abilities.
+    Pack {
+        pull: u32,
+        pack: Pack,
     },
 }

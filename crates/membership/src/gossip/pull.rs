@@ -1,16 +1,19 @@
 //! Both sides of a pull: `Compare`, `Offer`, then `Want` and `Records` until nothing is missing.
+//! A newcomer to a large network first fetches its stores in packs.
 //!
 //! Signatures are checked only on records that answer a `Want` and are news, and the first bad
 //! one ends the pull. So a peer can waste the check of one note, and must then wait.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use base::{Instant, NodeId, Rate};
 
 use super::note::{BATCH, MAX_OFFER};
-use super::{Gossip, Note, Peer, ROUND, ROUNDS};
-use crate::Record;
-use crate::record::{Body, RecordId};
+use super::pack::WORTH_PACKING;
+use super::{Gossip, Note, Pack, Peer, ROUND, ROUNDS};
+use crate::record::{Body, Key, RecordId};
+use crate::{Abilities, Record};
 
 /// `Want` notes in flight.
 const WINDOW: usize = 16;
@@ -38,6 +41,8 @@ pub struct Pull {
     rest: Option<u8>,
     /// Offered, and not yet asked for.
     missing: Vec<RecordId>,
+    /// The same for stores in packs.
+    stores: Range<u32>,
     in_flight: usize,
 }
 
@@ -77,6 +82,7 @@ impl Gossip {
             comparing: None,
             rest: Some(0),
             missing,
+            stores: 0..0,
             in_flight: 0,
         };
         self.pull = Some(Box::new(pull));
@@ -95,13 +101,22 @@ impl Gossip {
         self.continue_pull(now);
     }
 
-    pub(super) fn on_records(&mut self, now: Instant, records: Vec<Record>) {
+    pub(super) fn on_stores(&mut self, now: Instant, count: u32) {
+        let Some(pull) = &mut self.pull else { return };
+        let Some(first) = pull.comparing.take() else { return self.fail_pull(now) };
+        (pull.stores, pull.rest) = (0..count, Some(first));
+        self.continue_pull(now);
+    }
+
+    pub(super) fn on_records(&mut self, now: Instant, records: Vec<Record>, most: usize) {
         let Some(pull) = &self.pull else { return };
-        if pull.in_flight == 0 || records.len() > BATCH {
+        if pull.in_flight == 0 || records.len() > most {
             return self.fail_pull(now);
         }
         let (peer, charter, directory) = (pull.peer, self.charter.clone(), self.directory.clone());
         let verifier = directory.verifier(&charter);
+        let is_large =
+            pull.missing.len() + pull.stores.len() + pull.in_flight * BATCH >= WORTH_PACKING;
         let mut news = 0;
         let records = records.into_iter().filter_map(|record| self.admissible(peer, record));
         let records: Vec<_> = records.filter(|record| self.table.is_news(record)).collect();
@@ -114,8 +129,15 @@ impl Gossip {
                 self.peers[&peer].strikes = MAX_STRIKES;
                 return self.fail_pull(now);
             }
-            self.accept_in_turn(now, record);
             self.partial |= directory.is_empty();
+            self.packing |= self.partial && is_large;
+            // An operator may be told that a revocation is on disk, so it never waits.
+            let can_wait = self.packing && record.credential().is_some();
+            if can_wait && self.table.in_place_of(&record).is_none() {
+                self.unpublished |= self.table.insert(record);
+            } else {
+                self.accept_in_turn(now, record);
+            }
             news += 1;
         }
         let Some(pull) = &mut self.pull else { return };
@@ -150,11 +172,18 @@ impl Gossip {
             pull.in_flight += 1;
             self.send(pull.peer, Note::Want { pull: self.pulls, ids });
         }
+        while pull.in_flight < WINDOW && !pull.stores.is_empty() {
+            let first = pull.stores.start;
+            pull.stores.start = first.saturating_add(BATCH as u32);
+            pull.in_flight += 1;
+            self.send(pull.peer, Note::WantPack { pull: self.pulls, first });
+        }
         if pull.in_flight == 0 {
             let Some(first) = pull.rest.take() else { return self.finish_pull(now, pull.peer) };
             pull.comparing = Some(first);
             let digests = self.table.digests(self.pulls).skip(first.into()).collect();
-            self.send(pull.peer, Note::Compare { pull: self.pulls, first, digests });
+            let takes_packs = self.table.records().next().is_none();
+            self.send(pull.peer, Note::Compare { pull: self.pulls, first, digests, takes_packs });
         }
         self.pull = Some(pull);
     }
@@ -198,7 +227,7 @@ impl Gossip {
                 rest = Some(index);
                 break;
             }
-            ids.extend(bucket.records.iter().take(MAX_OFFER).map(Record::id));
+            ids.extend(bucket.ids.iter().take(MAX_OFFER));
         }
         self.send(peer, Note::Offer { pull, ids, rest });
     }
@@ -207,6 +236,24 @@ impl Gossip {
         if self.may_serve(now, peer, pull, 1.0) {
             let records = ids.iter().take(BATCH).filter_map(|id| self.table.find(id));
             self.send(peer, Note::Records { pull, records: records.cloned().collect() });
+        }
+    }
+
+    pub(super) fn offer_packs(&mut self, now: Instant, peer: NodeId, pull: u32) {
+        if self.may_serve(now, peer, pull, 1.0) {
+            self.send(peer, Note::Stores { pull, count: self.directory.len() as u32 });
+        }
+    }
+
+    pub(super) fn on_want_pack(&mut self, now: Instant, peer: NodeId, pull: u32, first: u32) {
+        if self.may_serve(now, peer, pull, 1.0) {
+            let seats =
+                self.directory.stores().skip(first as usize).take(BATCH).map(|it| it.seat());
+            let keys =
+                seats.flat_map(|it| [Key::Listing(it), Key::Attribute(it, Abilities::ATTRIBUTE)]);
+            let mut pack = Pack::default();
+            keys.filter_map(|key| self.table.get(&key)).for_each(|record| _ = pack.push(record));
+            self.send(peer, Note::Pack { pull, pack });
         }
     }
 

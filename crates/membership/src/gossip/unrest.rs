@@ -44,7 +44,9 @@ pub struct Unrest {
 impl Gossip {
     /// Takes a record that has been checked, now or later.
     pub(super) fn accept_in_turn(&mut self, now: Instant, record: Record) {
-        let Some(old) = self.table.get(&record.key()).cloned() else { return self.accept(record) };
+        let Some(old) = self.table.in_place_of(&record).cloned() else {
+            return self.accept(record);
+        };
         let Unrest { replacements, waiting, .. } = &mut self.unrest;
         if !replacements.entry(record.key()).or_default().take(now, pace(&record.key()), 1.0) {
             waiting.extend(record.over(waiting.get(&record.key())).map(|it| (it.key(), it)));

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
+use base::codec;
+
 use super::network::{Network, seeded, total_bytes};
 use super::{World, address};
-use crate::{Directory, Gossip};
+use crate::{Directory, Gossip, mint};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -39,7 +41,30 @@ fn a_new_node_pulls_one_copy_and_restarts_from_its_disk() {
     network.restart(0);
     network.run(SECOND);
     assert_eq!(network.directory(0).version(), network.directory(1).version());
-    assert_eq!(network.nodes[0].disk.len(), 1200);
+    assert!(!network.nodes[0].disk.contains_key(&vec![9]));
+}
+
+#[test]
+fn a_large_first_directory_comes_and_is_saved_in_few_bytes_and_later_records_outrank_it() {
+    let world = World::new(1100, 3);
+    let store = |n: usize| (&world.keys[n], world.credentials[n].clone(), address(n));
+    let listed = codec::encoded_len(&world.directory(1100));
+    let directory = mint::provision_running(world.charter(), (0..1100).map(store));
+    let mut network = Network::new(world, 2, &directory, 1);
+    network.restart(0);
+    network.link(0, 1);
+    network.settle(1100);
+    assert!(network.nodes[0].bytes_received < listed * 5 / 4);
+    let disk = &network.nodes[0].disk;
+    assert!(disk.len() < 10 && disk.values().map(Vec::len).sum::<usize>() < listed * 5 / 4);
+    let (own, other) = (network.world.charter(), World::new(1, 1));
+    assert!(disk.values().all(|it| !Gossip::is_foreign(own, it)));
+    assert!(disk.values().all(|it| Gossip::is_foreign(other.charter(), it)));
+
+    network.act(1, Gossip::leave);
+    network.settle(1099);
+    network.restart(0);
+    assert_eq!(network.directory(0).version(), network.directory(1).version());
 }
 
 #[test]

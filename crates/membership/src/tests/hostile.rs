@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use base::{Instant, NodeId, Span, codec};
 
-use super::World;
 use super::network::Network;
+use super::{World, address};
 use crate::heirs::Will;
 use crate::record::Farewell;
-use crate::{Action, Directory, Gossip, Heirs, MAX_HEIRS, Note, Record};
+use crate::{Action, Directory, Gossip, Heirs, MAX_HEIRS, Note, Record, mint};
 
 const LIAR: NodeId = NodeId([7; 32]);
 
@@ -67,12 +67,46 @@ fn one_altered_record_is_not_hidden_by_the_good_ones_in_its_batch() {
 }
 
 #[test]
+fn a_pack_is_checked_like_any_other_records_and_must_have_been_asked_for() {
+    let world = World::new(3, 1);
+    let store = |n: usize| (&world.keys[n], world.credentials[n].clone(), address(n));
+    let directory = mint::provision_running(world.charter(), (0..3).map(store));
+    let mut server = gossip(&world, directory.clone());
+    server.link_up(Instant(0), LIAR, directory.version());
+    server.on_note(Instant(0), LIAR, Note::WantPack { pull: 1, first: u32::MAX });
+    server.on_note(Instant(0), LIAR, Note::WantPack { pull: 1, first: 0 });
+    let pack = codec::encode(&sent(&mut server)[1]);
+    let taken = |count: Option<u32>, bytes: &[u8]| {
+        let mut gossip = gossip(&world, Directory::default());
+        gossip.link_up(Instant(0), LIAR, 1);
+        let notes = count.map(|count| Note::Stores { pull: 1, count });
+        let end = Note::Offer { pull: 1, ids: Vec::new(), rest: None };
+        for note in notes.into_iter().chain(codec::decode(bytes)).chain([end]) {
+            gossip.on_note(Instant(0), LIAR, note);
+        }
+        gossip.directory().clone()
+    };
+    assert_eq!(taken(Some(3), &pack).version(), directory.version());
+    assert!([None, Some(0), Some(u32::MAX)].iter().all(|it| taken(*it, &pack).is_empty()));
+    for at in 0..pack.len() {
+        let mut bytes = pack.clone();
+        bytes[at] ^= 1;
+        let is_signed = |it: Record| directory.table().find(&it.id()).is_some();
+        assert!(taken(Some(3), &bytes).records().all(is_signed), "byte {at}");
+    }
+}
+
+#[test]
 fn a_greedy_peer_is_told_to_wait() {
     let world = World::new(5, 1);
     let mut gossip = gossip(&world, world.directory(5));
     gossip.link_up(Instant(0), LIAR, gossip.directory().version());
     for pull in 0..1000 {
-        gossip.on_note(Instant(0), LIAR, Note::Compare { pull, first: 0, digests: vec![0; 256] });
+        gossip.on_note(
+            Instant(0),
+            LIAR,
+            Note::Compare { pull, first: 0, digests: vec![0; 256], takes_packs: true },
+        );
     }
     let notes = sent(&mut gossip);
     let offers = notes.iter().filter(|note| matches!(note, Note::Offer { .. })).count();
@@ -129,7 +163,7 @@ fn mangled_notes_add_nothing_that_was_not_signed() {
     let signed: Vec<_> = directory.records().chain(records.clone()).map(|r| r.id()).collect();
     let notes = [
         Note::Version { sequence: u64::MAX, version: 2 },
-        Note::Compare { pull: 1, first: 250, digests: vec![5; 20] },
+        Note::Compare { pull: 1, first: 250, digests: vec![5; 20], takes_packs: false },
         Note::Offer { pull: 1, ids: signed.clone(), rest: Some(3) },
         Note::Want { pull: 1, ids: signed.clone() },
         Note::Records { pull: 1, records },

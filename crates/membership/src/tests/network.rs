@@ -142,9 +142,11 @@ impl Network {
                 Event::Note { from, to, bytes } => {
                     let (note, from) = (codec::decode(&bytes).unwrap(), self.world.id(from));
                     self.nodes[to].bytes_received += bytes.len();
-                    if let Note::Records { records, .. } = &note {
-                        self.nodes[to].records_received += records.len();
-                    }
+                    self.nodes[to].records_received += match &note {
+                        Note::Records { records, .. } => records.len(),
+                        Note::Pack { pack, .. } => pack.clone().into_records().count(),
+                        _ => 0,
+                    };
                     self.act(to, |gossip, now| gossip.on_note(now, from, note));
                 }
             }

@@ -64,7 +64,9 @@ impl Core {
                 return self.pass_on(link, false, codec::encoded_len(frame));
             }
             Frame::Gossip(ref note) => match **note {
-                Note::Compare { pull, .. } | Note::Want { pull, .. } => {
+                Note::Compare { pull, .. }
+                | Note::Want { pull, .. }
+                | Note::WantPack { pull, .. } => {
                     (self.may_answer(link, false), Frame::Gossip(Box::new(Note::Busy { pull })))
                 }
                 _ => return true,
