@@ -14,7 +14,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::bell::Bell;
-use crate::disk::Disk;
+use crate::disk::{Disk, Room};
 use crate::names::Names;
 use crate::shell::{self, Api, Shell};
 use crate::{Config, Impairment, files, handicap, known, reload};
@@ -101,7 +101,9 @@ impl Launch {
         let bell = Arc::new(Bell::new(poll.registry(), shell::BELL)?);
 
         let mut disk = Disk::new(Arc::clone(&bell));
-        let saved = if keep_state { disk.open_state(&data, &charter, id)? } else { Vec::new() };
+        let room = if config.store.is_some() { Room::ToDouble } else { Room::ToFill };
+        let saved =
+            if keep_state { disk.open_state(&data, &charter, id, room)? } else { Vec::new() };
         let Impairment { request_time, disk: disk_rate, largest_chapter, .. } =
             config.impairment.clone().unwrap_or_default();
         let store = config.store.as_ref().map(|store| {

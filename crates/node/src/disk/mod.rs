@@ -27,6 +27,7 @@ pub use self::label::check_labels;
 pub use self::marker::mark_stopped;
 use self::marker::{Marker, Position};
 use self::reach::{Finding, Reach};
+pub use self::reserved::Room;
 pub use self::state::Saved;
 use self::state::{Change, State, Version};
 pub use self::workers::Reporter;
@@ -140,9 +141,15 @@ impl Disk {
     }
 
     /// Locks the data folder, reads what was saved there, and keeps later saves.
-    pub fn open_state(&mut self, data: &Path, charter: &Charter, me: NodeId) -> Result<Saved> {
+    pub fn open_state(
+        &mut self,
+        data: &Path,
+        charter: &Charter,
+        me: NodeId,
+        room: Room,
+    ) -> Result<Saved> {
         self.lock = Some(lock(data)?);
-        let (state, saved) = State::open(data.join(STATE_FILE))?;
+        let (state, saved) = State::open(data.join(STATE_FILE), room)?;
         self.was_labelled = label::claim(data, charter, me, &saved)?;
         (self.versions, self.is_doubtful) = (Some([state.found, state.version]), state.is_unsynced);
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
@@ -349,7 +356,7 @@ mod tests {
         let resumes_without = |labels: &[&str]| {
             labels.iter().for_each(|it| std::fs::remove_file(data.join(it)).unwrap());
             let mut disk = Disk::new(bell.clone());
-            disk.open_state(data, mint.charter(), me).unwrap();
+            disk.open_state(data, mint.charter(), me, Room::ToDouble).unwrap();
             let (log, _) = disk.open_log(data, me, store::Config::default(), None).unwrap();
             let intact = disk.take_note(data, &log);
             disk.save(vec![0], None);
@@ -369,7 +376,7 @@ mod tests {
             (folder.path(), NodeId([1; 32]), membership::mint::Mint::new("a", 1, 1));
         let resumes = |(turn, lost): (u64, u64)| {
             let mut disk = Disk::new(bell.clone());
-            disk.open_state(data, mint.charter(), me).unwrap();
+            disk.open_state(data, mint.charter(), me, Room::ToDouble).unwrap();
             let (log, _) = disk.open_log(data, me, store::Config::default(), None).unwrap();
             let intact = disk.take_note(data, &Condition { messages: log.messages - lost, ..log });
             let time = Stamp(8 * turn);
@@ -390,7 +397,7 @@ mod tests {
             (folder.path(), NodeId([1; 32]), membership::mint::Mint::new("a", 1, 1));
         let start = || {
             let mut disk = Disk::new(bell.clone());
-            disk.open_state(data, mint.charter(), me).unwrap();
+            disk.open_state(data, mint.charter(), me, Room::ToDouble).unwrap();
             let (log, _) = disk.open_log(data, me, store::Config::default(), None).unwrap();
             (disk.take_note(data, &log), disk)
         };

@@ -8,26 +8,41 @@ use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use rustix::fs::{FallocateFlags, fallocate};
 
-/// Beyond twice the file's length, which is how far redb grows it at a time.
+/// Beyond the length that there is room for.
 const RESERVE: u64 = 512 << 10;
+
+/// How far the file can go on a full disk.
+#[derive(Clone, Copy, Debug)]
+pub enum Room {
+    /// For a relay, which needs no save to start, and whose file is most of its folder.
+    ToFill = 1,
+    /// That is how far redb grows it at a time.
+    ToDouble = 2,
+}
 
 /// It takes no locks, since the whole data folder is locked.
 #[derive(Debug)]
 pub struct Reserved {
     backend: FileBackend,
     file: File,
+    room: Room,
 }
 
 impl Reserved {
-    pub fn new(file: File) -> io::Result<Self> {
-        let reserved = Self { file: file.try_clone()?, backend: FileBackend::new(file) };
+    pub fn new(file: File, room: Room) -> io::Result<Self> {
+        let reserved = Self { file: file.try_clone()?, backend: FileBackend::new(file), room };
         reserved.reserve(reserved.file.metadata()?.len());
         Ok(reserved)
     }
 
     /// Saves are tried all the same if the file system cannot do this.
     fn reserve(&self, length: u64) {
-        _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, 0, 2 * length + RESERVE);
+        _ = fallocate(
+            &self.file,
+            FallocateFlags::KEEP_SIZE,
+            0,
+            self.room as u64 * length + RESERVE,
+        );
     }
 }
 

@@ -10,7 +10,7 @@ use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBacke
 use redb::{TableDefinition, TableError};
 use rustix::io::Errno;
 
-use super::reserved::Reserved;
+use super::reserved::{Reserved, Room};
 
 /// Raise it whenever an earlier release would misread anything in the data folder, since this is the
 /// first thing that each of them checks. The tables are the same in format 1.
@@ -34,6 +34,7 @@ pub struct Version {
 
 pub struct State {
     path: PathBuf,
+    room: Room,
     /// As the file was when it was opened, and as this process has written it.
     pub found: Version,
     pub version: Version,
@@ -51,18 +52,20 @@ impl State {
     /// Reads every value. A damaged file is moved aside, because a node can recover from an empty
     /// one: its neighbours hold the same checkpoints. A file that cannot be read is an error, since it
     /// may be sound, and theirs may be on the same storage.
-    pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
-        Self::open_with(path, |from, to| std::fs::rename(from, to))
+    pub fn open(path: PathBuf, room: Room) -> Result<(Self, Saved)> {
+        Self::open_with(path, room, |from, to| std::fs::rename(from, to))
     }
 
     fn open_with(
         path: PathBuf,
+        room: Room,
         rename: impl FnOnce(&Path, &Path) -> std::io::Result<()>,
     ) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
         let unmade = durable::unless_absent(&path, path.metadata())?.is_none_or(|it| it.len() == 0);
         let found = Version::default();
-        let mut state = Self { path, found, version, database: None, unmade, is_unsynced: false };
+        let mut state =
+            Self { path, room, found, version, database: None, unmade, is_unsynced: false };
         if unmade {
             return Ok((state, Saved::new()));
         }
@@ -161,7 +164,7 @@ impl State {
         let mut options = File::options();
         let options = options.read(true).write(true).create(self.unmade).truncate(self.unmade);
         let file = options.open(&self.path)?;
-        let database = open_database(Reserved::new(file)?)?;
+        let database = open_database(Reserved::new(file, self.room)?)?;
         durable::sync_name(&self.path)?;
         Ok(database)
     }
@@ -282,6 +285,7 @@ mod tests {
         Ok(State {
             is_unsynced: false,
             path: PathBuf::new(),
+            room: Room::ToDouble,
             found: Version::default(),
             version: Version::default(),
             database: Some(open_database(file.clone())?),
@@ -349,11 +353,11 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let path = folder.path().join("state.redb");
             left_by_the_last_process.inspect(|bytes| std::fs::write(&path, bytes).unwrap());
-            let (mut state, _) = State::open(path.clone()).unwrap();
+            let (mut state, _) = State::open(path.clone(), Room::ToDouble).unwrap();
             std::fs::write(&path, [0; 4 * PAGE]).unwrap();
             state.write(&set(0..2)).unwrap();
             drop(state);
-            assert_eq!(State::open(path).unwrap().1.len(), 2);
+            assert_eq!(State::open(path, Room::ToDouble).unwrap().1.len(), 2);
         }
     }
 
@@ -380,7 +384,7 @@ mod tests {
 
     fn filled(path: &Path) -> Saved {
         let saved: Saved = (0..40).map(|n| (vec![n], vec![n; 300])).collect();
-        let (mut state, _) = State::open(path.into()).unwrap();
+        let (mut state, _) = State::open(path.into(), Room::ToDouble).unwrap();
         let changes: Vec<_> =
             saved.iter().cloned().map(|(key, value)| (key, Some(value))).collect();
         state.write(&changes).unwrap();
@@ -392,7 +396,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state.redb");
         let saved = filled(&path);
-        let (mut state, _) = State::open(path.clone()).unwrap();
+        let (mut state, _) = State::open(path.clone(), Room::ToDouble).unwrap();
         state.database = None;
         let disk = std::fs::read(&path).unwrap();
         let pages = Pages { cache: disk.clone(), disk, failing: Some(0), ..Pages::default() };
@@ -401,7 +405,7 @@ mod tests {
         assert!(state.read_from(opened).unwrap().1 == saved && state.is_unsynced);
         state.write(&set(100..101)).unwrap();
         drop(state);
-        assert_eq!(State::open(path).unwrap().1.len(), saved.len() + 1);
+        assert_eq!(State::open(path, Room::ToDouble).unwrap().1.len(), saved.len() + 1);
     }
 
     /// redb cuts a file whose end is free, which also frees what was set aside beyond it.
@@ -410,13 +414,13 @@ mod tests {
         use std::os::unix::fs::MetadataExt;
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state.redb");
-        let (mut state, _) = State::open(path.clone()).unwrap();
+        let (mut state, _) = State::open(path.clone(), Room::ToDouble).unwrap();
         for value in [Some(vec![1; 200_000]), None, Some(vec![1]), None] {
             state.write(&[(vec![0], value)]).unwrap();
         }
         drop(state);
         let room = path.metadata().unwrap().blocks() * 512;
-        let (mut state, _) = State::open(path.clone()).unwrap();
+        let (mut state, _) = State::open(path.clone(), Room::ToDouble).unwrap();
         for _ in 0..20 {
             state.write(&set(0..200)).unwrap();
             let length = path.metadata().unwrap().len();
@@ -425,14 +429,27 @@ mod tests {
     }
 
     #[test]
+    fn a_relays_file_takes_little_more_than_its_length() {
+        use std::os::unix::fs::MetadataExt;
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        let (mut state, _) = State::open(path.clone(), Room::ToFill).unwrap();
+        state
+            .write(&Vec::from_iter((0..40).map(|it| (vec![it], Some(vec![it; 63 << 10])))))
+            .unwrap();
+        let file = path.metadata().unwrap();
+        assert!(file.blocks() * 512 < file.len() * 3 / 2, "{file:?}");
+    }
+
+    #[test]
     fn changes_apply_in_order_and_survive() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state.redb");
-        let (mut state, _) = State::open(path.clone()).unwrap();
+        let (mut state, _) = State::open(path.clone(), Room::ToDouble).unwrap();
         let set = |key, value| (vec![key], Some(vec![value]));
         state.write(&[set(1, 1), set(2, 1), set(1, 2), (vec![2], None)]).unwrap();
         drop(state);
-        assert_eq!(State::open(path).unwrap().1, [(vec![1], vec![2])]);
+        assert_eq!(State::open(path, Room::ToDouble).unwrap().1, [(vec![1], vec![2])]);
     }
 
     #[test]
@@ -451,7 +468,7 @@ mod tests {
                 _ => bytes[rng.usize(..320)] ^= rng.u8(1..),
             }
             std::fs::write(&path, bytes).unwrap();
-            let (mut state, found) = State::open(path.clone()).unwrap();
+            let (mut state, found) = State::open(path.clone(), Room::ToDouble).unwrap();
             assert!(found == saved || found.is_empty(), "round {round}");
             state.write(&[(vec![0], None)]).unwrap();
         }
@@ -464,11 +481,11 @@ mod tests {
         let path = folder.path().join("state.redb");
         std::fs::write(&path, [7; 4 * PAGE]).unwrap();
         let read_only = |_: &Path, _: &Path| Err(Errno::ROFS.into());
-        let (mut state, found) = State::open_with(path.clone(), read_only).unwrap();
+        let (mut state, found) = State::open_with(path.clone(), Room::ToDouble, read_only).unwrap();
         assert!(found.is_empty());
         state.write(&set(0..2)).unwrap();
         drop(state);
-        assert_eq!(State::open(path).unwrap().1.len(), 2);
+        assert_eq!(State::open(path, Room::ToDouble).unwrap().1.len(), 2);
     }
 
     #[test]
@@ -476,16 +493,16 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, away] = ["state.redb", "away"].map(|it| folder.path().join(it));
         let saved = filled(&path);
-        let (mut state, _) = State::open(path.clone()).unwrap();
+        let (mut state, _) = State::open(path.clone(), Room::ToDouble).unwrap();
         state.database = None;
         std::fs::rename(&path, &away).unwrap();
         assert!(state.write(&set(100..101)).is_err());
         std::os::unix::fs::symlink("unmounted", &path).unwrap();
-        assert!(State::open(path.clone()).is_err());
+        assert!(State::open(path.clone(), Room::ToDouble).is_err());
         std::fs::rename(&away, &path).unwrap();
         state.write(&set(100..101)).unwrap();
         drop(state);
-        assert_eq!(State::open(path).unwrap().1.len(), saved.len() + 1);
+        assert_eq!(State::open(path, Room::ToDouble).unwrap().1.len(), saved.len() + 1);
     }
 
     #[test]
@@ -499,7 +516,9 @@ mod tests {
             transaction.open_table(META).unwrap().insert("format", FORMAT + 1).unwrap();
             transaction.commit().unwrap();
         }
-        assert!(State::open(path.clone()).err().unwrap().to_string().contains("newer"));
+        assert!(
+            State::open(path.clone(), Room::ToDouble).err().unwrap().to_string().contains("newer")
+        );
         assert!(path.exists());
     }
 }

@@ -159,12 +159,13 @@ fn keep_latest(changes: &mut Vec<Change>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::Room;
 
     #[test]
     fn a_failed_save_is_retried_and_then_reported() {
         let folder = tempfile::tempdir().unwrap();
         let missing = folder.path().join("missing");
-        let (state, _) = State::open(missing.join("state.redb")).unwrap();
+        let (state, _) = State::open(missing.join("state.redb"), Room::ToDouble).unwrap();
         let poll = mio::Poll::new().unwrap();
         let bell = Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap());
         let ((results, reports), (saves, queue)) =
@@ -181,6 +182,9 @@ mod tests {
         saver.join().unwrap();
         assert!(matches!(reports.recv(), Ok(Input::SaveFault(None))));
         assert!(matches!(reports.recv(), Ok(Input::Saved { count: 2 })));
-        assert_eq!(State::open(missing.join("state.redb")).unwrap().1, [(vec![1], vec![2])]);
+        assert_eq!(
+            State::open(missing.join("state.redb"), Room::ToDouble).unwrap().1,
+            [(vec![1], vec![2])]
+        );
     }
 }
