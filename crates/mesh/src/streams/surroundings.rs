@@ -1,6 +1,6 @@
 //! The [`Host`] of a real node, made of the parts below the streams.
 
-use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use base::{Identity, NodeId, Now, Refusal, Set, TopicId};
@@ -88,13 +88,14 @@ impl Host for Surroundings<'_> {
     }
 
     fn usual_backlog(&self) -> Duration {
-        let mut links: Vec<_> = self.net.links.iter().filter(|it| it.1.member).collect();
-        links.sort_unstable_by_key(|(id, it)| Reverse((it.last_heard, *id)));
+        let (links, mut families) = (self.net.links, Set::default());
+        let members = || links.iter().filter(|it| it.1.member);
+        let mut latest: BinaryHeap<_> = members().map(|(id, it)| (it.last_heard, id)).collect();
         // A peer can seem as slow as it likes, so a family among others has one voice.
-        let is_alone = links.iter().all(|it| it.1.family() == links[0].1.family());
-        let mut families = Set::default();
-        let voices = links.iter().filter(|it| is_alone || families.insert(it.1.family()));
-        let mut all: Vec<_> = voices.take(VOICES).map(|it| self.backlog(it.0)).collect();
+        let is_alone = members().zip(members().skip(1)).all(|(a, b)| a.1.family() == b.1.family());
+        let voices = std::iter::from_fn(|| Some(latest.pop()?.1))
+            .filter(|&id| is_alone || families.insert(links[id].family()));
+        let mut all: Vec<_> = voices.take(VOICES).map(|id| self.backlog(id)).collect();
         all.sort_unstable();
         all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
