@@ -28,21 +28,23 @@ pub struct Vetting {
     next_at_leisure: Instant,
     /// Every entry has served or failed.
     done: bool,
+    /// None of the others is near its last trial. In a large network, trying all takes minutes.
+    is_calm: bool,
 }
 
 impl Vetting {
     pub fn new(now: Instant) -> Self {
-        Self { begins: now + SETTLING, next_at_leisure: now, done: false }
+        Self { begins: now + SETTLING, next_at_leisure: now, done: false, is_calm: false }
     }
 
-    /// Whether an entry may yet fail.
+    /// Whether an entry may have failed since the last choice.
     pub fn is_open(&self) -> bool {
-        !self.done
+        !self.is_calm
     }
 
     /// There may be new entries.
     pub fn resume(&mut self) {
-        self.done = false;
+        (self.done, self.is_calm) = (false, false);
     }
 
     /// Call at each tick. Returns the links to probe.
@@ -52,7 +54,7 @@ impl Vetting {
             return Vec::new();
         }
         let (mut first, mut second) = (Vec::new(), None);
-        self.done = true;
+        (self.done, self.is_calm) = (true, true);
         for cell in plan.far_cells() {
             let entries = || cx.links.seated_in(cell).filter(|(_, it)| it.is_ready() && it.member);
             let served = entries().filter(|(_, it)| cx.ledger.has_served(it.account)).count();
@@ -61,6 +63,7 @@ impl Vetting {
                 continue;
             }
             self.done = false;
+            self.is_calm &= open().all(|(_, it)| it.trials + 1 < TRIALS);
             let next = open().min_by_key(|(_, it)| it.trials).map(|(id, _)| id);
             match next.filter(|_| open().all(|(_, it)| !is_on_trial(now, it))) {
                 Some(id) if served == 0 => first.push(id),
