@@ -372,6 +372,11 @@ impl Ledger {
         reports
     }
 
+    /// For the same peers. It costs a small part of what their reports do.
+    pub fn work(&self) -> Vec<(NodeId, crate::Work)> {
+        self.accounts.iter().map(|it| (it.peer, crate::Work::of(it))).collect()
+    }
+
     pub fn counters(&self) -> Counters {
         self.counters
     }

@@ -40,4 +40,4 @@ pub use insistence::LULL;
 pub use ledger::{Ledger, Restoring, Sealed, Unsealed};
 pub use own::{OwnStanding, Service};
 pub use price::Price;
-pub use report::{CheckpointReport, LiveTotals, PeerReport};
+pub use report::{CheckpointReport, LiveTotals, PeerReport, Work};

@@ -57,6 +57,25 @@ pub struct PeerReport {
     pub refuses_us: Option<Limited>,
 }
 
+/// A link's work in all, by its checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Work {
+    pub gave: Price,
+    pub took: Price,
+    /// Requests of the peer that were throttled or over quota.
+    pub refused: u64,
+}
+
+impl Work {
+    pub(crate) fn of(account: &Account) -> Self {
+        let State { throttled_total, refused_total, .. } = account.state;
+        let checkpoint = account.exchange.durable();
+        let (ours, theirs) = checkpoint.map(|it| account.exchange.sides(&it)).unwrap_or_default();
+        let refused = throttled_total.saturating_add(refused_total);
+        Self { gave: theirs.owed, took: ours.owed, refused }
+    }
+}
+
 /// The figures as they stand now, signed or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveTotals {

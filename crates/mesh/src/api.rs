@@ -93,6 +93,8 @@ pub enum Command {
     Status,
     /// Answered by [`Reply::Peers`].
     Peers,
+    /// Answered by [`Reply::Work`].
+    Work,
     /// Answered by [`Reply::Operators`].
     Operators,
     /// Has the spares take this store's place, then takes it out of the directory.
@@ -147,6 +149,7 @@ pub enum Reply {
     Notice(Notice),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),
+    Work(Vec<(NodeId, ledger::Work)>),
     Operators(Box<ledger::Operators>),
     /// False unless the store is a fellow keeper that this one cannot reach.
     GivenUp(bool),

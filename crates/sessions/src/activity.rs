@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::NodeId;
 use foldhash::HashMap;
-use ledger::{PeerReport, Price};
+use ledger::Work;
 use serde::Serialize;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -38,14 +38,6 @@ struct Bucket {
     work: Work,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Work {
-    gave: Price,
-    took: Price,
-    /// Requests of neighbours that were throttled or over quota.
-    refused: u64,
-}
-
 impl Default for Activity {
     fn default() -> Self {
         let series = |(step_s, capacity)| Series { step_s, capacity, buckets: VecDeque::new() };
@@ -60,7 +52,7 @@ impl Activity {
         let before = self.totals.as_ref().unwrap_or(&totals);
         let gained = totals.iter().fold(Work::default(), |sum, (peer, total)| {
             let before = before.get(peer).copied().unwrap_or_default();
-            sum.zip(total.zip(before, u64::saturating_sub), u64::saturating_add)
+            zip(sum, zip(*total, before, u64::saturating_sub), u64::saturating_add)
         });
         self.series.iter_mut().for_each(|series| series.add(now_s, gained));
         self.totals = Some(totals);
@@ -72,11 +64,11 @@ impl Series {
         let start_s = now_s - now_s % self.step_s;
         // What was counted while the clock was ahead moves to the present.
         while let Some(ahead) = self.buckets.pop_back_if(|last| last.start_s > start_s) {
-            work = work.zip(ahead.work, u64::saturating_add);
+            work = zip(work, ahead.work, u64::saturating_add);
         }
         match self.buckets.back_mut() {
             Some(last) if last.start_s == start_s => {
-                last.work = last.work.zip(work, u64::saturating_add);
+                last.work = zip(last.work, work, u64::saturating_add);
             }
             _ => self.buckets.push_back(Bucket { start_s, work }),
         }
@@ -86,28 +78,18 @@ impl Series {
     }
 }
 
-impl Work {
-    /// The totals of the link between `node` and `peer`.
-    pub fn of(node: NodeId, peer: &PeerReport) -> Self {
-        let owed_by = |id| peer.checkpoint.as_ref()?.owed_by_kind.get(&id).copied();
-        Self {
-            gave: owed_by(peer.id).unwrap_or_default(),
-            took: owed_by(node).unwrap_or_default(),
-            refused: peer.throttled_total.saturating_add(peer.refused_total),
-        }
-    }
-
-    fn zip(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
-        Self {
-            gave: self.gave.zip(other.gave, combine),
-            took: self.took.zip(other.took, combine),
-            refused: combine(self.refused, other.refused),
-        }
+fn zip(one: Work, other: Work, combine: fn(u64, u64) -> u64) -> Work {
+    Work {
+        gave: one.gave.zip(other.gave, combine),
+        took: one.took.zip(other.took, combine),
+        refused: combine(one.refused, other.refused),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ledger::Price;
+
     use super::*;
 
     fn sample(activity: &mut Activity, now_s: u64, stored: &[(u8, u64)]) {

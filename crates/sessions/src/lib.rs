@@ -69,7 +69,7 @@ pub use reads::Read;
 pub use session::{Outcome, REQUEST_COST, Session};
 pub use switch::{Line, Switch};
 
-use activity::{Activity, SAMPLE_INTERVAL, Work};
+use activity::{Activity, SAMPLE_INTERVAL};
 use bill::{Bill, Bytes};
 use clock::{Stamper, Steps};
 use hub::Hub;
@@ -182,9 +182,11 @@ impl Service {
 
     /// Must run for subscribers to hear anything.
     pub async fn run(self: Arc<Self>) {
+        // Apart, or each live message would have all the rest polled.
+        let (mut apart, service) = (tokio::task::JoinSet::new(), self.clone());
+        apart.spawn(async move { service.hub.run().await });
         tokio::join!(
             self.users.expire_devices(),
-            self.hub.run(),
             self.trails.run(),
             self.switch.expire_reads(),
             self.switch.start_shared_pages(),
@@ -267,8 +269,8 @@ impl Service {
         loop {
             ticks.tick().await;
             // What a missed sample would have counted, the next one counts.
-            let Ok(peers) = self.peers().await else { continue };
-            let totals = peers.iter().map(|peer| (peer.id, Work::of(self.id, peer))).collect();
+            let Ok(Reply::Work(totals)) = self.ask(Command::Work).await else { continue };
+            let totals = totals.into_iter().collect();
             self.activity.lock().sample(clock::wall_clock().0 / 1_000_000, totals);
         }
     }

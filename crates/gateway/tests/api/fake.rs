@@ -249,6 +249,7 @@ impl Core {
                 counters: mesh::Counters::default(),
             })),
             Command::Peers => Reply::Peers(Vec::new()),
+            Command::Work => Reply::Work(Vec::new()),
             Command::Operators => Reply::Operators(Box::default()),
             Command::Leave | Command::GiveUp(_) | Command::Import(_) => {
                 unreachable!("this is no store")

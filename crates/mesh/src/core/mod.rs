@@ -350,6 +350,7 @@ impl Core {
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),
+            Command::Work => self.reply(call, Reply::Work(self.ledger.work())),
             Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
             Command::Membership => {
                 let membership = crate::api::Membership {

@@ -253,6 +253,7 @@ impl Users {
             Reply::Notice(_) | Reply::Tried { .. } | Reply::Again { .. } | Reply::CaughtUp(_) => {}
             Reply::Status(_)
             | Reply::Peers(_)
+            | Reply::Work(_)
             | Reply::Operators(_)
             | Reply::Membership(_)
             | Reply::GivenUp(_)
