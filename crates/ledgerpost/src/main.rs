@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod fleet;
 mod inspect;
+mod large_pages;
 mod operator;
 mod resize;
 mod run_node;

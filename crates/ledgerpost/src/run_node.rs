@@ -44,5 +44,6 @@ impl Log {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.log.start();
+    crate::large_pages::advise();
     lab::cluster::serve(node::Config::load(&args.config)?)
 }
