@@ -38,7 +38,7 @@ No counter counts bells. But at the end of two quiet runs, the nodes had counted
 
 ## The open swap
 
-It showed in both runs of one schedule of faults, between two upgraded nodes, in a network that was half 0.4.0 and had chapters of 30 KB. It was not traced.
+It showed in both runs of one schedule of faults, between two upgraded nodes, in a network that was half 0.4.0 and had chapters of 30 KB. It was not traced then, and [has a likely cause](the-origin-says-what-has-failed.md#a-swap-during-an-upgrade).
 The reader's node heard no one for 6 s, and was then paused for 9 s. Meanwhile a store lost its disk and died, another died, and a third was paused just after the reader woke.
 Within three seconds of waking, while it still said that it was interrupted, the stream gave a sender's later messages. Up to 2.4 s afterwards came 12 earlier ones, or 1. Those were first tries, acknowledged just as the reader was cut off. In both runs the last of them was on the two stores that died, and on one other.
 

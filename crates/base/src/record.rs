@@ -139,7 +139,7 @@ impl Record {
     /// One that has no room to say may follow any.
     pub fn predecessor(&self) -> Option<Predecessor> {
         let has_room = ENVELOPE + PREDECESSOR + self.bare().len() <= MAX_RECORD;
-        let unknown = Predecessor { id: None, standing: Standing::UNTOLD };
+        let unknown = Predecessor::new(None, Standing::UNTOLD);
         self.named().map(Predecessor::from).or((!has_room).then_some(unknown))
     }
 

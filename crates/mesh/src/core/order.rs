@@ -32,7 +32,7 @@ impl Core {
     pub(super) fn order_tick(&mut self) {
         let directory = self.gossip.directory();
         let able = |bit| directory.stores_by_ability().get(&bit) == Some(&directory.len());
-        self.order.tick(self.now, Abilities::CURSORS_AHEAD.bits().all(able));
+        self.order.tick(self.now, Abilities::CURSORS_AHEAD.bits().all(able), self.is_strained());
     }
 
     fn order_flush(&mut self) {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::{Instant, Key, Map, Message, Stamp, Standing};
+use base::{Instant, Key, Map, Message, Predecessor, Stamp, Standing};
 
 use super::name::{Name, Sender};
 use super::proof::{CLOCK_STEP, GRACE, Look};
@@ -13,6 +13,9 @@ use crate::wire::cursor::{Cursor, Passed};
 
 /// A message settles none of its sender's that lie further back.
 const LONGEST_BURST: usize = 1024;
+
+/// An amendment is looked for among so many of a line's last.
+const AMENDABLE: usize = 256;
 
 /// So many passed messages are named anew, once their cursor has lost track of them.
 const FEW: usize = 128;
@@ -171,6 +174,23 @@ impl Held {
         self.entries.insert(number, entry);
         self.settle_before(number);
         self.judge(sender);
+    }
+
+    /// Takes an [amendment](Predecessor::amendment). Only a true one makes up the name of a message
+    /// that it knows.
+    pub fn amend(&mut self, sender: Sender, amendment: u64, is_given: impl Fn(Name) -> bool) {
+        let is_cleared = |&(key, _): &(&Key, &Number)| {
+            let followed = amendment ^ Predecessor::name(key.id).get();
+            let held = self.numbers.get(&sender.name(followed));
+            followed == 0
+                || is_given(sender.name(followed))
+                || held.is_some_and(|it| self.entries[it].message.key < *key)
+        };
+        if let Some((_, number)) = self.lines[&sender].iter().rev().take(AMENDABLE).find(is_cleared)
+        {
+            self.entries.entry(*number).and_modify(|it| it.is_proven = true);
+            self.judge(sender);
+        }
     }
 
     /// A message tells that its sender's earlier ones have been answered, up to the first that was under way.

@@ -19,7 +19,7 @@ mod stream;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Map, Now, Stamp};
+use base::{Bucket, Instant, Map, Now, Stamp};
 
 use self::given::Given;
 use self::recall::Recall;
@@ -58,6 +58,11 @@ struct Shared {
     /// The reads under way, and the weight of what is held.
     reads: usize,
     weight: usize,
+    /// The budgets of live streams' reads.
+    haste: Bucket,
+    overdue: Bucket,
+    /// This node's own requests are queueing.
+    is_strained: bool,
     /// Cursors may name what they have passed, since the nodes that they will be taken to can read that.
     may_name: bool,
     /// This node's clock at the last tick.
@@ -172,7 +177,8 @@ impl Order {
         }
     }
 
-    pub fn tick(&mut self, now: Now, may_name: bool) {
+    pub fn tick(&mut self, now: Now, may_name: bool, is_strained: bool) {
+        self.shared.is_strained = is_strained;
         (self.shared.wall, self.shared.may_name) = (now.wall, may_name);
         self.shared.given.tick(now.instant);
     }

@@ -1,6 +1,6 @@
 //! Short names for senders and their messages.
 
-use base::{Message, MessageId};
+use base::{Message, Predecessor};
 
 /// An origin and a name there. Only an origin can make another that is the same, and only for its own.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -16,18 +16,19 @@ impl Sender {
         Self(message.origin.prefix(), message.sender.bytes().fold(1, mix))
     }
 
-    fn name(self, id: MessageId) -> Name {
-        Name(self.0 ^ self.1 ^ id.prefix())
+    /// Of its message that envelopes call `short`.
+    pub fn name(self, short: u64) -> Name {
+        Name(self.0 ^ self.1 ^ short)
     }
 }
 
 impl Name {
     pub fn of(message: &Message) -> Self {
-        Sender::of(message).name(message.key.id)
+        Sender::of(message).name(Predecessor::name(message.key.id).get())
     }
 
     /// That of the predecessor which it names.
     pub fn before(message: &Message) -> Option<Self> {
-        Some(Sender::of(message).name(message.predecessor?.id?))
+        Some(Sender::of(message).name(message.predecessor?.id?.get()))
     }
 }

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use base::{
-    Backoff, Bucket, Instant, Key, Map, Message, MessageId, Predecessor, Rate, Set, Stamp,
-    Standing, Topic,
+    Backoff, Bucket, Instant, Key, Map, Message, Predecessor, Rate, Set, Stamp, Standing, Topic,
 };
 
 use super::held::{Entry, Held};
@@ -23,6 +22,12 @@ pub const GRACE: Duration = Duration::from_secs(1);
 pub const CLOCK_STEP: Duration = Duration::from_secs(10);
 /// Anybody on a message's way can give it a false predecessor. This is all that it costs a stream.
 const READS: Rate = Rate::new(0.5, 24.0);
+/// A late predecessor is most likely on its way, and short of CPU. This is all that a node's live streams read
+/// in haste. Past that, or under strain, each waits a publish's deadline, and then only sweeps.
+const HASTE: Rate = Rate::new(0.02, 4.0);
+/// Those sweeps. One that succeeds within [`GRACE`] shows that its keepers have time, and costs nothing. A
+/// slower one costs half. See `journal/the-origin-says-what-has-failed.md`.
+const OVERDUE: Rate = Rate::new(0.05, 8.0);
 /// Of all streams at once.
 const MAX_READS: usize = 256;
 /// The limits of the probes before a sweep. A cursor may lead to many repeats first.
@@ -65,6 +70,11 @@ pub struct Reading {
     under_way: Option<(Kind, Instant)>,
     not_before: Instant,
     pause: Backoff,
+    /// When the last slow or failed sweep ended, and until when the next waits for want of [`HASTE`].
+    last: Instant,
+    pub put_off: Instant,
+    /// The last was paid from [`OVERDUE`].
+    is_overdue: bool,
     /// Since the last sweep, or the last that proved all.
     probes: usize,
     /// Its last read was a look.
@@ -79,6 +89,8 @@ pub struct Situation<'a> {
     /// It reads only when its user asks, and so cannot sweep.
     pub is_paced: bool,
     pub may_be_behind: bool,
+    /// It has had its backlog, and nobody waits to join it.
+    pub can_wait: bool,
     /// Its pages take so long that its reader may leave before a probe has ended.
     pub is_slow: bool,
 }
@@ -100,7 +112,7 @@ impl Reading {
     pub fn due(&self, held: &Held) -> Instant {
         match self.under_way {
             Some((_, began)) => began + 2 * DEADLINE,
-            None => held.due.max(self.not_before),
+            None => held.due.max(self.not_before).max(self.put_off),
         }
     }
 
@@ -118,10 +130,24 @@ impl Reading {
             // The parts below owed an answer long ago.
             shared.reads -= 1;
             return;
-        } else if shared.reads >= MAX_READS || !reads.take(now, READS, 1.0) {
+        }
+        let due: Vec<_> = held.unclear().filter(|it| it.due <= now).collect();
+        let unhurried = due[0].came.max(self.last) + DEADLINE + shared.stagger;
+        let may_hasten = !stream.can_wait
+            || now < unhurried && !shared.is_strained && shared.haste.take(now, HASTE, 1.0);
+        // Only a read can show what a message follows that names none.
+        let is_needed = |it: &&Entry| Name::before(&it.message).is_none() && it.settled <= now;
+        if !may_hasten && now < unhurried && (shared.is_strained || !due.iter().any(is_needed)) {
+            self.put_off = unhurried;
+            return;
+        } else if shared.reads >= MAX_READS
+            || !may_hasten && shared.overdue.left(now, OVERDUE) < 1.0
+            || !reads.take(now, READS, 1.0)
+        {
             self.not_before = now + reads.wait(now, READS, 1.0).max(PAUSE.0);
             return;
         }
+        self.is_overdue = !may_hasten && shared.overdue.take(now, OVERDUE, 1.0);
         let mut ask = |start, limit| {
             let (topic, max_bytes) = (stream.topic.clone(), usize::MAX);
             shared.read(
@@ -131,7 +157,6 @@ impl Reading {
         };
         // The first that came goes first, so even a reader that stays only for a moment gets on.
         // But one probe can serve all the lines that have been dated.
-        let due: Vec<_> = held.unclear().filter(|it| it.due <= now).collect();
         let spares_probe = |it: &Entry| stream.is_slow && (it.opened.is_some() || it.lap.is_some());
         let undated =
             due.iter().find(|it| it.looks == Look::OLD && (it.settled > now || spares_probe(it)));
@@ -139,7 +164,7 @@ impl Reading {
         // Within a lap a probe may list what has been given, and the message's age then tells more.
         let is_worth_a_look =
             undated.is_some() || first.settled > now || self.probes == 1 && !self.has_looked;
-        let kind = match first.looks.first().filter(|_| is_worth_a_look) {
+        let kind = match first.looks.first().filter(|_| is_worth_a_look && may_hasten) {
             Some(&look) => {
                 let key =
                     if look == Look::DateLine { held.last_old(first) } else { first.message.key };
@@ -147,7 +172,9 @@ impl Reading {
                 let page = ask(Start::Before(Cursor::at(stream.topic.id(), key)), limit);
                 Kind::Look(page, look, first.message.key, key)
             }
-            None if stream.is_paced || stream.may_be_behind && self.probes < PROBES.len() => {
+            None if stream.is_paced
+                || may_hasten && stream.may_be_behind && self.probes < PROBES.len() =>
+            {
                 Kind::Probe(ask(
                     Start::After(stream.place.clone().afresh()),
                     PROBES[self.probes.min(1)],
@@ -169,8 +196,18 @@ impl Reading {
     }
 
     /// Returns when the sweep began, if it `is_whole`.
-    pub fn on_swept(&mut self, now: Instant, is_whole: bool) -> Option<Instant> {
+    pub fn on_swept(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        is_whole: bool,
+    ) -> Option<Instant> {
         let (_, began) = self.under_way.take()?;
+        let is_quick = is_whole && now - began < GRACE;
+        if self.is_overdue && is_whole {
+            shared.overdue.spend(now, OVERDUE, if is_quick { -1.0 } else { -0.5 });
+        }
+        self.last = if is_quick { self.last } else { now };
         self.conclude(now, is_whole);
         is_whole.then_some(began)
     }
@@ -209,12 +246,12 @@ fn take_probe(held: &mut Held, began: Instant, page: &Page) -> bool {
     let last = page.messages.last().map_or(Stamp(0), |it| it.key.sent_at);
     let reach = if page.more { last } else { Stamp::MAX };
     let unread: Vec<_> = page.messages.iter().filter(|it| !held.has(Name::of(it))).collect();
-    let ids: Set<_> = unread.iter().map(|it| it.key.id).collect();
+    let ids: Set<_> = unread.iter().map(|it| Predecessor::name(it.key.id)).collect();
     let firsts: Map<_, _> =
         unread.iter().rev().map(|it| ((it.origin, &*it.sender), it.key.sent_at)).collect();
     let is_due = |it: &&Entry| it.settled <= began && it.message.key.sent_at < reach;
     let lacks_nothing = |&Entry { message, .. }: &&Entry| match message.predecessor {
-        Some(Predecessor { id: Some(id), standing: Standing::Answered(_) }) => {
+        Some(Predecessor { id: Some(id), standing: Standing::Answered(_), .. }) => {
             !ids.contains(&id) && Name::before(message).is_none_or(|it| !held.has(it))
         }
         _ => firsts
@@ -236,7 +273,7 @@ fn take_look(
 ) {
     // The next read may miss what only one keeper has.
     let stored = page.filter(|it| !it.newer.has_lone()).into_iter().flat_map(|it| &it.messages);
-    let stored = stored.map(|it| (it.key.id, it)).collect();
+    let stored = stored.map(|it| (Name::of(it), it)).collect();
     let is_among =
         |it: &Entry| matches!(look, Look::Back(_)) && is_burst_among(&it.message, &stored);
     let bursts: Set<_> =
@@ -270,13 +307,13 @@ fn is_open(message: &Message) -> bool {
 }
 
 /// Whether all that its sender had under way when `message` left are among the `stored`.
-fn is_burst_among(message: &Message, stored: &Map<MessageId, &Message>) -> bool {
+fn is_burst_among(message: &Message, stored: &Map<Name, &Message>) -> bool {
     let span = match message.predecessor.map(|it| it.standing) {
         Some(Standing::UNTOLD) => return false,
         Some(Standing::Open(span)) => span,
         _ => return true,
     };
-    let earlier = |it: &&Message| stored.get(&it.predecessor?.id?).copied();
+    let earlier = |it: &&Message| stored.get(&Name::before(it)?).copied();
     let mut burst = std::iter::successors(earlier(&message), earlier).take(stored.len());
     // Several may have the stamp of the first that was under way.
     burst.any(|it| it.key.sent_at < message.key.sent_at - span || !is_open(it))

@@ -1,6 +1,7 @@
 //! The origin's side: each of a user's messages in a topic names the last one that has not failed.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use base::{Instant, Key, Map, Now, Predecessor, Record, Set, Stamp, Standing, TopicId, codec};
@@ -45,6 +46,8 @@ struct Try {
     sender: Name,
     number: u64,
     predecessor: Option<Predecessor>,
+    /// The message that names it, unless that has failed.
+    successor: Option<NonZeroU64>,
     /// Where it went last: the topic, or a chapter.
     part: TopicId,
 }
@@ -68,6 +71,8 @@ struct Sender {
     /// earlier, or it is a retry, which may look stored where no stream finds it.
     untold: u64,
     has_chapters: bool,
+    /// The latest, until a message that carries it is acknowledged.
+    amendment: Option<NonZeroU64>,
 }
 
 struct Acknowledged {
@@ -136,8 +141,7 @@ impl Senders {
             // It follows only earlier messages, and stands for none.
             if !sender.open.is_empty() && sender.open.values().all(|it| it.0.sent_at > key.sent_at)
             {
-                let standing = Standing::Answered(Duration::ZERO);
-                predecessor = Some(Predecessor { id: None, standing });
+                predecessor = Some(Predecessor::new(None, Standing::Answered(Duration::ZERO)));
             }
         }
         if is_retry {
@@ -146,7 +150,18 @@ impl Senders {
             sender.untold = number - 1;
         }
         sender.open.insert(number, (key, call));
-        self.under_way.insert(call, Try { sender: name, number, predecessor, part: name.0 });
+        let this = Try { sender: name, number, predecessor, successor: None, part: name.0 };
+        self.link(&this, Some(Predecessor::name(key.id)));
+        self.under_way.insert(call, this);
+    }
+
+    /// Gives the try that `this` names a `successor`, if it is under way.
+    fn link(&mut self, this: &Try, successor: Option<NonZeroU64>) {
+        if let Some((_, (key, call))) = self.all[&this.sender].open.range(..this.number).next_back()
+            && this.predecessor.is_some_and(|it| it.id == Some(Predecessor::name(key.id)))
+        {
+            self.under_way[call].successor = successor;
+        }
     }
 
     /// `record` as it is to be sent to its part of the topic.
@@ -158,7 +173,7 @@ impl Senders {
         let sender = &self.all[&this.sender];
         let last = match sender.acknowledged.zip(sender.last.as_ref()) {
             Some(((at, _), last)) => {
-                Some((at, last)).filter(|_| predecessor.id == Some(last.key.id))
+                Some((at, last)).filter(|_| predecessor.id == Some(Predecessor::name(last.key.id)))
             }
             None => self
                 .former
@@ -183,7 +198,10 @@ impl Senders {
         call: Call,
         lacks_a_home: impl Fn(TopicId) -> bool,
     ) {
-        let Some((Try { number, part, .. }, sender, key)) = self.end(call) else { return };
+        let Some((Try { number, part, predecessor, .. }, sender, key)) = self.end(call) else {
+            return;
+        };
+        sender.amendment.take_if(|it| predecessor.is_some_and(|told| told.amendment == Some(*it)));
         sender.acknowledged = Some((now, sender.acknowledged.map_or(key, |it| it.1.max(key))));
         if sender.last.as_ref().is_none_or(|it| it.number < number) {
             let is_straggler = lacks_a_home(part);
@@ -194,14 +212,22 @@ impl Senders {
     pub fn on_refused(&mut self, call: Call) {
         self.retries.swap_remove(&call);
         let Some((failed, sender, key)) = self.end(call) else { return };
-        let Some((_, &(_, next))) = sender.open.range(failed.number..).next() else { return };
+        let followed = failed.predecessor.map_or(Some(0), |it| it.id.map(NonZeroU64::get));
+        if let Some((successor, followed)) = failed.successor.zip(followed) {
+            sender.amendment = NonZeroU64::new(successor.get() ^ followed);
+        }
+        let next = sender.open.range(failed.number..).next().map(|it| it.1.1);
+        self.link(&failed, failed.successor);
+        let Some(next) = next else { return };
         let named = self.under_way[&next].predecessor.as_mut();
-        let Some(named) = named.filter(|it| it.id == Some(key.id)) else { return };
-        *named = match failed.predecessor {
-            Some(Predecessor { id, standing: Standing::Open(_) }) => Predecessor { id, ..*named },
-            Some(answered) => answered,
-            None => Predecessor { id: None, standing: Standing::Answered(Duration::MAX) },
+        let Some(named) = named.filter(|it| it.id == Some(Predecessor::name(key.id))) else {
+            return;
         };
+        match failed.predecessor {
+            Some(Predecessor { id, standing: Standing::Open(_), .. }) => named.id = id,
+            Some(answered) => *named = answered,
+            None => *named = Predecessor::new(None, Standing::Answered(Duration::MAX)),
+        }
         self.orphans.insert(next);
     }
 
@@ -264,7 +290,9 @@ impl Sender {
             true => last < key && acknowledged.is_none_or(|it| it.1 <= last),
             false => last != key && number > self.tangled,
         };
-        Some(Predecessor { id: last.filter(stands_for_all).map(|it| it.1.id), standing })
+        let mut named = Predecessor::new(last.filter(stands_for_all).map(|it| it.1.id), standing);
+        named.amendment = self.amendment;
+        Some(named.after_waiting(self.tried.map_or(Duration::ZERO, |it| now - it.1)))
     }
 }
 
@@ -293,7 +321,7 @@ mod tests {
     }
 
     fn after(number: Option<u64>, standing: Standing) -> Option<Predecessor> {
-        Some(Predecessor { id: number.map(|it| record(it).id()), standing })
+        Some(Predecessor::new(number.map(|it| record(it).id()), standing))
     }
 
     impl Rig {
@@ -349,6 +377,21 @@ mod tests {
         });
         let (open, answered) = (Standing::Open(2 * SECOND), Standing::Answered(Duration::ZERO));
         assert_eq!(named, [after(Some(2), open), after(Some(1), answered)]);
+    }
+
+    #[test]
+    fn later_messages_tell_what_the_successor_of_failed_ones_follows_until_one_is_acknowledged() {
+        for failing in [[2, 3], [3, 2]] {
+            let mut rig = Rig::default();
+            (1..=4).for_each(|it| _ = rig.send(it, false));
+            rig.acknowledge(4);
+            failing.into_iter().for_each(|it| rig.senders.on_refused(call(it)));
+            let name = |number| Predecessor::name(record(number).id()).get();
+            let amendment = NonZeroU64::new(name(4) ^ name(1));
+            assert_eq!([5, 6].map(|it| rig.send(it, false).unwrap().amendment), [amendment; 2]);
+            rig.acknowledge(6);
+            assert_eq!(rig.send(7, false).unwrap().amendment, None);
+        }
     }
 
     #[test]

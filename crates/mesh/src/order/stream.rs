@@ -1,16 +1,20 @@
 //! One subscription's replies, put in their senders' order. No cursor skips a message that is held.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
-use base::{Bucket, Instant, Message, MessageId, Refusal, Set, Stamp, Standing, Topic};
+use base::{
+    Bucket, Instant, Message, MessageId, Predecessor, Refusal, Set, Stamp, Standing, Topic,
+};
 
 use super::held::{Entry, Held, Number};
-use super::name::Name;
+use super::name::{Name, Sender};
 use super::numbering::Numbering;
 use super::proof::{GRACE, Look, Reading, Situation};
 use super::recall::Recall;
 use super::{Action, Shared};
 use crate::api::{Call, Command, DEADLINE, Event, Notice, Page, Reply};
+use crate::wire::chapter;
 use crate::wire::cursor::Cursor;
 
 /// As a backlog begins, all senders wait so long for the read that shows a predecessor to lie before the stream.
@@ -36,6 +40,8 @@ pub struct Stream {
     /// Where the parts below have got to, and the time of the last message behind where they began.
     place: Option<Cursor>,
     outset: Stamp,
+    /// The names of the last messages that its cursor had passed.
+    lasts: Box<[NonZeroU64]>,
     opened: Instant,
     /// A cursor that has passed something is past history's order anyway, and gets no [`PAUSE`].
     pause_ends: Instant,
@@ -120,6 +126,7 @@ impl Stream {
             is_endless,
             place: None,
             outset: Stamp(0),
+            lasts: Box::default(),
             opened: now,
             pause_ends: if recall.is_some() { now } else { now + PAUSE },
             is_slow: false,
@@ -145,6 +152,9 @@ impl Stream {
 
     fn begin_at(&mut self, place: Cursor) {
         (self.outset, self.lap) = (place.last_key().sent_at, place.lap_covers());
+        if self.whole.is_none() {
+            self.lasts = place.last_keys().map(|it| Predecessor::name(it.id)).collect();
+        }
         self.place = Some(place);
     }
 
@@ -200,9 +210,10 @@ impl Stream {
     ) -> Option<Command> {
         if let Command::CatchUp = command {
             self.catch_up = Some(CatchUp { deadline: now + DEADLINE, through: None });
-            self.hold
-                .iter_mut()
-                .for_each(|it| it.held.update(|it| it.due = it.due.min(it.settled)));
+            if let Some(Hold { held, reading, .. }) = self.hold.as_deref_mut() {
+                held.update(|it| it.due = it.due.min(it.settled));
+                reading.put_off = now;
+            }
             return Some(command);
         }
         self.paced = self.paced.and(Some(now));
@@ -301,12 +312,18 @@ impl Stream {
 
     /// Gives `event` back if it can go at once.
     fn take(&mut self, now: Instant, shared: &mut Shared, event: Event) -> Option<Event> {
-        let (Event { message, cursor }, number) = (event, self.numbering.on_come());
+        let (Event { mut message, cursor }, number) = (event, self.numbering.on_come());
         let before = self.place.replace(cursor.clone()).expect("it has a cursor before a message");
         if self.hold.as_mut().is_some_and(|it| it.held.renumber(&message, number))
             || matches!(self.debt.as_deref(), Some(Debt::Found { ids, .. }) if ids.contains(&message.key.id))
         {
             return None;
+        }
+        let is_backlog = self.paced.is_some() || self.whole.is_none() && !cursor.is_at_end();
+        if message.predecessor.is_none()
+            && cursor.bookmark.as_ref().is_some_and(|it| !is_backlog || it.doubted.is_some())
+        {
+            message.predecessor = if_carried(shared.wall - message.key.sent_at);
         }
         let mut entry = self.entry(now, shared, (number, message), before, Some(&cursor));
         if self.hold.is_none() && entry.is_proven {
@@ -315,7 +332,6 @@ impl Stream {
             return Some(Event { message: entry.message, cursor });
         }
         entry.is_accounted = cursor.accounts_for_step(&entry.before);
-        let is_backlog = self.paced.is_some() || self.whole.is_none() && !cursor.is_at_end();
         self.add(now, shared, entry, is_backlog);
         None
     }
@@ -341,9 +357,12 @@ impl Stream {
         let lap = self.lap.filter(|_| is_in_order);
         let settled = match standing_of(&message) {
             Standing::Answered(ago) => now - ago,
-            Standing::Open(_) => now + DEADLINE,
+            Standing::Open(_) => {
+                now + DEADLINE - message.predecessor.map_or(Duration::ZERO, |it| it.waited())
+            }
         };
         let is_proven = Name::before(&message).is_some_and(|it| shared.given.has(self.number, it))
+            || matches!(message.predecessor, Some(Predecessor { id: Some(id), standing: Standing::Answered(_), .. }) if self.lasts.contains(&id))
             || follows_none_within(&message, lag)
             || Some(settled) <= self.whole.max(opened);
         let (came, due, looks, is_accounted) = (now, now, Look::LATER, true);
@@ -394,8 +413,12 @@ impl Stream {
             entry.looks = Look::OLD;
         }
         shared.weight -= hold.held.weight;
+        let (sender, named) = (Sender::of(&entry.message), entry.message.predecessor);
         hold.held.add(entry.latest, entry);
         shared.weight += hold.held.weight;
+        if let Some(amendment) = named.and_then(|it| it.amendment) {
+            hold.held.amend(sender, amendment.get(), |it| shared.given.has(self.number, it));
+        }
     }
 
     /// It is news only to those who have joined since its first try went, so its place is of no account.
@@ -434,7 +457,7 @@ impl Stream {
             && reading.is_sweeping()
         {
             shared.reads -= 1;
-            let whole = reading.on_swept(now, outcome.is_ok());
+            let whole = reading.on_swept(now, shared, outcome.is_ok());
             self.on_found(whole);
         }
         match (&mut self.catch_up, outcome) {
@@ -500,6 +523,9 @@ impl Stream {
                 place,
                 is_paced: self.paced.is_some(),
                 is_slow: self.is_slow,
+                can_wait: self.paced.is_none()
+                    && self.catch_up.is_none()
+                    && (self.whole.is_some() || place.is_at_end() && now - self.opened > SILENCE),
                 may_be_behind: self.whole.is_none() || self.trouble.is_some(),
             };
             hold.held.review();
@@ -582,6 +608,14 @@ impl Stream {
     fn reply(&self, shared: &mut Shared, reply: Reply) {
         shared.actions.push_back(Action::Reply(self.call, reply));
     }
+}
+
+/// What a message of this `age` may follow, which has no envelope. A keeper of release 0.4.0 takes that off
+/// when it carries one home from a closed chapter.
+fn if_carried(age: Duration) -> Option<Predecessor> {
+    let standing =
+        if age < DEADLINE { Standing::UNTOLD } else { Standing::Answered(Duration::ZERO) };
+    (age >= chapter::GRACE).then(|| Predecessor::new(None, standing).after_waiting(age))
 }
 
 fn standing_of(message: &Message) -> Standing {

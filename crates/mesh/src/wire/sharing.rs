@@ -10,6 +10,11 @@ impl Cursor {
         self.bookmark.as_ref().map_or(self.through, |it| it.through)
     }
 
+    /// That of each part, and of each lap.
+    pub(crate) fn last_keys(&self) -> impl Iterator<Item = Key> {
+        self.parts().flat_map(|it| [it.through, it.front().0]).chain([self.last_key()])
+    }
+
     /// The same place, less what may differ between the readers of one stream.
     /// That can only make it seem expired.
     pub fn common(mut self) -> Self {

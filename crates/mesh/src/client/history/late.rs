@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use base::{Key, Map, NodeId, Set, Stamp};
-use store::{REARRIVAL, follows_copy, is_another_try};
+use store::{REARRIVAL, follows_copy, is_another_try, retry_of};
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original, published_since};
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks};
@@ -142,11 +142,16 @@ impl Late {
     }
 
     /// Takes out the [recalled](Self::recall) messages that cannot be on a later try, and likewise the cursor's
-    /// own key. That alone seconds no keeper's word, since its reader may have begun just after it.
+    /// own key. Its reader may have begun just after that, so it seconds a keeper's word only for a try that is
+    /// no retry, and had come before the cursor's marks.
     pub fn take_claimed(&mut self, Cursor { marks, through, .. }: &Cursor) -> Set<Key> {
         let is_read = |key: &Key, listed: &mut Vec<(NodeId, Stamp)>| {
             let is_claimed = self.claimed.contains(key);
-            let is_read = is_claimed && self.vouched.contains_key(key)
+            let is_old_first_try = |&(by, at): &(NodeId, Stamp)| {
+                self.marking.contains(&by) && retry_of(at) == 0 && at <= marks.covered()
+            };
+            let is_seconded = is_claimed || key == through && listed.iter().all(is_old_first_try);
+            let is_read = is_seconded && self.vouched.contains_key(key)
                 || (is_claimed || key == through)
                     && !listed.iter().any(|it| is_unread_publish(marks, it.0, it.1));
             is_read.then(|| self.vouched.swap_remove(key)).is_some()

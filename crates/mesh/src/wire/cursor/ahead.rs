@@ -4,7 +4,7 @@
 //! it are the place that the stream has got to, and the names of the messages that it has passed. A reader
 //! goes on from that place once it has found every one of those.
 
-use base::{Map, Message, MessageId, TopicId, codec};
+use base::{Map, Message, MessageId, Predecessor, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
@@ -47,13 +47,13 @@ struct Run {
 type Print = [u8; 8];
 
 fn print(id: MessageId) -> Print {
-    id.prefix().to_be_bytes()
+    Predecessor::name(id).get().to_be_bytes()
 }
 
 /// A message that names nothing follows a name of its own.
 fn follows(message: &Message) -> Print {
     let named = message.predecessor.and_then(|it| it.id);
-    named.map_or(print(message.key.id).map(|it| !it), print)
+    named.map_or(print(message.key.id).map(|it| !it), |it| it.get().to_be_bytes())
 }
 
 impl Passed {
@@ -180,7 +180,7 @@ impl Cursor {
 
 #[cfg(test)]
 mod tests {
-    use base::{Key, NodeId, Predecessor, Stamp, Standing};
+    use base::{Key, NodeId, Stamp, Standing};
 
     use super::*;
 
@@ -192,10 +192,10 @@ mod tests {
             sender: String::new(),
             payload: <_>::default(),
             verified: true,
-            predecessor: Some(Predecessor {
-                id: Some(MessageId([number - 1; 16])),
-                standing: Standing::Open(<_>::default()),
-            }),
+            predecessor: Some(Predecessor::new(
+                Some(MessageId([number - 1; 16])),
+                Standing::Open(<_>::default()),
+            )),
         };
         numbers.into_iter().map(message).collect()
     }

@@ -2,8 +2,9 @@
 
 use base::{Key, Map, MessageId};
 use mesh::Call;
-use sim::Node;
+use sim::{Blocks, Node, Settings};
 
+use super::backlogs::chapters;
 use super::{Busy, small_chapters};
 use crate::{SECOND, topic};
 
@@ -63,4 +64,40 @@ fn predecessors_that_do_not_exist_cost_a_read_and_hide_nothing() {
         })
     });
     assert_eq!((late, busy.refused), ([[1, 0]; 2], 0));
+}
+
+/// A keeper of release 0.4.0 carries it with no envelope. The reader has missed the chapter.
+#[test]
+fn a_message_that_is_carried_home_bare_does_not_overtake_its_senders_last_in_the_chapter() {
+    let mut busy = Busy::new(Settings { stores: 30, ..small_chapters(41) });
+    let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    busy.publish(20, 20, 300);
+    assert!(!chapters(&mut busy.world, writer).is_empty());
+    busy.run_for(SECOND);
+    busy.events.clear();
+    let cut = busy.world.partition(&[reader], Blocks::Both);
+    let sent = [(); 2].map(|()| {
+        let record = busy.world.seal(writer, busy.world.now(), &topic(0), b"m");
+        busy.send(writer, record.clone());
+        busy.run_for(SECOND);
+        record
+    });
+    busy.run_for(20 * SECOND);
+    let holds = |busy: &mut Busy, node| busy.world.disk(node).messages().contains(&sent[0].id());
+    let holders: Vec<_> =
+        busy.world.stores().into_iter().filter(|it| holds(&mut busy, *it)).collect();
+    holders.iter().for_each(|it| busy.world.pause(*it));
+    // Its node then knows of no chapter and no earlier message, and so sends it home bare.
+    busy.world.stop(writer);
+    busy.world.start(writer);
+    busy.run_for(61 * SECOND);
+    busy.send(writer, sent[1].clone());
+    busy.run_for(SECOND);
+    busy.world.heal(cut);
+    busy.run_for(20 * SECOND);
+    holders.iter().for_each(|it| busy.world.resume(*it));
+    busy.run_for(30 * SECOND);
+    let given: Vec<_> = busy.events[&stream].iter().map(|it| it.message.key).collect();
+    assert_eq!(given, sent.map(|it| it.key()));
 }

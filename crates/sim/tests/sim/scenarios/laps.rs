@@ -150,14 +150,7 @@ fn repeats_after_a_missed_page(seed: u64) -> usize {
 
 #[test]
 fn a_home_that_missed_a_readers_first_page_leaves_it_no_backlog_to_repeat_when_another_fails() {
-    let repeats = [0, 1, 2, 3].map(repeats_after_a_missed_page);
-    assert!(repeats.iter().all(|it| *it <= 1), "{repeats:?}");
-}
-
-#[test]
-#[should_panic(expected = "a message is repeated")]
-fn a_home_that_missed_a_readers_first_page_has_it_repeat_nothing() {
-    assert_eq!([0, 1, 2, 3].map(repeats_after_a_missed_page), [0; 4], "a message is repeated");
+    assert_eq!([0, 1, 2, 3].map(repeats_after_a_missed_page), [0; 4]);
 }
 
 /// A keeper that was slow once is passed over for a time, yet it alone knows what the reader has had.

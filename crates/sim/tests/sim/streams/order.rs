@@ -1,7 +1,7 @@
 //! A stream keeps the order of each sender.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{Instant, Key, MessageId, Now, Predecessor, Set, Standing};
@@ -252,7 +252,7 @@ fn publish_large_after(
 ) -> Key {
     let record = world.seal(node, world.now(), &topic(0), &vec![b'm'; bytes]);
     let call = Call { session: world.now().0 << Call::USER_SHIFT, number: 0 };
-    let command = Command::Publish(record.after(Predecessor { id, standing }.into()).unwrap());
+    let command = Command::Publish(record.after(Predecessor::new(id, standing).into()).unwrap());
     world.inject(node, world.now(), Input::Command { call, command });
     record.key()
 }
@@ -277,7 +277,11 @@ impl Filter for Reads {
 
 /// A world with a stream that is a minute old, and the count of its node's requests to read from then on.
 fn watched_stream() -> (World, Call, Arc<AtomicUsize>) {
-    let (mut world, reads) = (World::new(Settings::default()), Arc::new(AtomicUsize::new(0)));
+    watched_stream_in(World::new(Settings::default()))
+}
+
+fn watched_stream_in(mut world: World) -> (World, Call, Arc<AtomicUsize>) {
+    let reads = Arc::new(AtomicUsize::new(0));
     let (reader, counter) = (world.relays()[0], reads.clone());
     let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Reads(counter.clone()));
     world.set_build(reader, Arc::new(build));
@@ -481,7 +485,7 @@ fn messages_that_name_each_other_are_given_in_historys_order() {
     let at = [0, 1, 2].map(|it| world.now() + it * SECOND / 1000);
     let records = at.map(|at| world.seal(liar, at, &topic(0), b"m"));
     for (user, (record, named)) in (1..).zip(records.iter().zip([1, 0, 2])) {
-        let named = Predecessor { id: Some(records[named].id()), standing };
+        let named = Predecessor::new(Some(records[named].id()), standing);
         let command = Command::Publish(record.after(named.into()).unwrap());
         let call = Call { session: user << Call::USER_SHIFT, number: 0 };
         world.inject(liar, world.now(), Input::Command { call, command });
@@ -517,4 +521,154 @@ fn a_stream_that_resumes_within_a_burst_or_a_talk_has_its_backlog_in_order_withi
         let Reply::Page(Ok(page)) = world.wait(paced) else { panic!("it has no page") };
         assert!(page.messages.iter().map(|it| it.key).eq(rest), "a page after {at}");
     }
+}
+
+/// Loses a node's long publishes.
+struct Choked;
+
+impl Filter for Choked {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match &output {
+            Output::Send {
+                frame: Frame::Request(Request { work: Work::Store(it), .. }), ..
+            } if it.bytes() > 1000 => {}
+            _ => pass.outward(output),
+        }
+    }
+}
+
+/// The same, with a writer whose long publishes fail at their deadlines.
+fn watched_stream_and_choked_writer() -> (World, Call, Arc<AtomicUsize>, Node) {
+    let (mut world, stream, reads) = watched_stream();
+    let writer = world.relays()[1];
+    world.stop(writer);
+    world.set_build(writer, Arc::new(|setup, now| filter(Box::new(Core::new(setup, now)), Choked)));
+    world.start(writer);
+    world.run_for(61 * SECOND);
+    reads.store(0, Relaxed);
+    (world, stream, reads, writer)
+}
+
+#[test]
+fn messages_behind_a_failed_publish_go_with_their_senders_next_and_cost_no_read() {
+    for earlier in [0, 1] {
+        let (mut world, stream, reads, writer) = watched_stream_and_choked_writer();
+        let talk = |world: &mut World| world.publish(writer, &topic(0), b"m").unwrap().0;
+        let mut sent: Vec<_> = (0..earlier).map(|_| talk(&mut world)).collect();
+        let (failing, _) = world.send(writer, &topic(0), &[0; 1000]);
+        world.run_for(SECOND / 100);
+        sent.extend((0..3).map(|_| talk(&mut world)));
+        assert!(matches!(world.wait(failing), Reply::Published(Err(_))));
+        sent.push(talk(&mut world));
+        world.run_for(SECOND / 10);
+        assert!(given(&mut world, stream).iter().map(|it| it.id).eq(sent), "they are held");
+        assert_eq!(reads.load(Relaxed), 0);
+    }
+}
+
+/// Its node puts the read off by up to 2 s.
+#[test]
+fn a_senders_last_message_waits_only_for_the_time_that_its_predecessor_has_left() {
+    let (mut world, stream, _, writer) = watched_stream_and_choked_writer();
+    let (failing, _) = world.send(writer, &topic(0), &[0; 1000]);
+    world.run_for(4 * SECOND);
+    let last = send(&mut world, writer, b"m");
+    assert!(matches!(world.wait(failing), Reply::Published(Err(_))));
+    assert_eq!(given(&mut world, stream), []);
+    world.run_for(3 * SECOND);
+    assert_eq!(given(&mut world, stream), [last]);
+}
+
+const TOPICS: std::ops::Range<usize> = 1..51;
+
+/// Subscribes to those topics, and sets the count of `reads` to zero a minute later.
+fn many_streams(world: &mut World, reads: &AtomicUsize) -> Vec<Call> {
+    let reader = world.relays()[0];
+    let streams = TOPICS.map(|it| world.subscribe(reader, &topic(it), None).unwrap()).collect();
+    world.run_for(60 * SECOND);
+    reads.store(0, Relaxed);
+    streams
+}
+
+/// In each of them, a message comes `late` after the one that says it was acknowledged.
+fn overtake_in_each_topic(world: &mut World, late: Duration) {
+    let (sender, now) = (world.relays()[1], world.now());
+    for topic in TOPICS.map(topic) {
+        let [first, next] =
+            [0, 1].map(|it| world.seal(sender, now + it * SECOND / 1000, &topic, b"m"));
+        let next = next.after(first.key()).unwrap();
+        for (record, at) in [(next, now), (first, now + late)] {
+            let call = Call {
+                session: (1 + record.id().prefix() % 1_000_000) << Call::USER_SHIFT,
+                number: 0,
+            };
+            world.inject(sender, at, Input::Command { call, command: Command::Publish(record) });
+        }
+    }
+}
+
+#[test]
+fn predecessors_that_are_merely_late_cost_a_node_hardly_any_reads() {
+    let (mut world, _, reads) = watched_stream();
+    let streams = many_streams(&mut world, &reads);
+    for _ in 0..6 {
+        overtake_in_each_topic(&mut world, 7 * SECOND);
+        world.run_for(10 * SECOND);
+    }
+    assert!(streams.iter().all(|it| world.events(*it).len() == 12));
+    // A read asks up to five keepers, and a stream makes routine ones.
+    assert!(reads.load(Relaxed) <= 5 * 20, "{reads:?} requests for 300 late messages");
+}
+
+/// Takes each read 1.5 s late while the flag is set.
+struct Busy(Arc<AtomicBool>, Vec<(Instant, Input)>);
+
+impl Filter for Busy {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        self.1.extract_if(.., |it| it.0 <= now.instant).for_each(|it| pass.inward(it.1));
+        match &input {
+            Input::Frame { frame: Frame::Request(it), .. }
+                if it.work.is_read() && self.0.load(Relaxed) =>
+            {
+                self.1.push((now.instant + SECOND * 3 / 2, input))
+            }
+            _ => pass.inward(input),
+        }
+    }
+}
+
+#[test]
+fn a_node_reads_little_for_held_messages_while_keepers_are_slow_and_for_all_once_they_are_not() {
+    let (mut world, is_busy) = (World::new(Settings::default()), Arc::new(AtomicBool::new(false)));
+    for store in world.stores() {
+        let flag = is_busy.clone();
+        let build =
+            move |setup, now| filter(Box::new(Core::new(setup, now)), Busy(flag.clone(), vec![]));
+        world.set_build(store, Arc::new(build));
+    }
+    let (mut world, _, reads) = watched_stream_in(world);
+    let streams = many_streams(&mut world, &reads);
+    is_busy.store(true, Relaxed);
+    for _ in 0..6 {
+        overtake_in_each_topic(&mut world, 3600 * SECOND);
+        world.run_for(10 * SECOND);
+    }
+    let while_busy = reads.load(Relaxed);
+    assert!(while_busy <= 600, "{while_busy} requests in a minute");
+    is_busy.store(false, Relaxed);
+    world.run_for(45 * SECOND);
+    assert!(streams.iter().all(|it| world.events(*it).len() == 6), "some are still held");
+}
+
+#[test]
+fn a_stream_that_resumes_just_after_a_predecessor_has_its_first_page_however_slow_reads_are() {
+    let wires = sim::Wires { rtt: SECOND * 6 / 5, ..Default::default() };
+    let mut world = World::running(Settings { wires, ..Settings::default() });
+    let [reader, writer, _] = world.relays()[..] else { unreachable!() };
+    world.publish(writer, &topic(0), b"had").unwrap();
+    let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let (next, _) = world.publish(writer, &topic(0), b"next").unwrap();
+    let call = Resumer::new(&mut world, reader, after).call;
+    assert!(matches!(world.wait(call), Reply::Subscribed(Ok(_))));
+    assert!(matches!(world.wait(call), Reply::Page(Ok(page)) if ids(&page.messages) == [next]));
 }

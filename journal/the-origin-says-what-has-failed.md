@@ -1,0 +1,58 @@
+# The origin says what has failed, and reads for order have a budget
+
+**Problem.** Among 40,000 nodes 0.29% of publishes failed, and the delivery p99 was 9.2 s. [The guess](where-the-time-goes.md) was that a failed publish holds its sender's later messages for 10 s.
+On 240 real processes the core's own reads also fed themselves: one late delivery made all of a topic's subscribers read, at the keepers that were late already.
+
+**The promise** covers a message that leaves while its predecessor is under way. So that one must wait for the outcome, and only the wait after it can go.
+
+## The waits
+
+Weighted by deliveries, a sender of the main job sends 0.27 messages a second to one topic. Failures of 0.29% that each hold it for 9 s then touch 0.7% of deliveries, and few of those for the whole time. That assumes that failures are spread evenly.
+
+Each row is one seed of `harborline.toml` on eight slow machines in the simulator, with no adversaries.
+
+| delivery p99 | no hold | the hold as it was | now |
+|---|---|---|---|
+| 160 nodes, hosts take 15 to 56% | 1,803 ms | 1,803 ms | |
+| a heavier load, 0.1% refused | 4,539 ms | 4,539 ms | |
+| 30 hot topics | 1,392 ms | 1,533 ms | |
+| overloaded, a tenth cut off, 2% refused | 17.6 s | 19.8 s | 18.8 s |
+| 80 fast nodes, 0.3% of publishes made to fail, half after 0.6 s and half after 8 s |  | 294 ms |  |
+| the same with 4.5% |  | 4,708 ms | 3,323 ms |
+
+From these I took the hold for harmless below some percent of failures. **That was wrong, and the simulator hid it.** On real processes the hold's sweeps began at 220 a second among 240 nodes, and made ten times the users' read packets.
+Three calm runs of three collapsed, with 86 to 95% acknowledged and a delivery p99 of 28 to 58 s, where 0.4.0 had 100% and 0.4 to 1.6 s. A predecessor that was a second late made each subscriber read, and each stream had a budget of its own.
+
+## Options
+
+| option | verdict |
+|---|---|
+| The origin publishes a failed predecessor again | It adds work just where work is shed. Not built. |
+| Each message carries its open predecessors | Bytes grow with the square of a burst. Not built. |
+| The origin publishes a note that one has failed | Release 0.4.0 would show it, or take it for a forgery. Not built. |
+| A stream's own marks prove that the deadline has passed | It costs no read, but witnesses report every 10 s, and chapters have no common mark. Not built. |
+| **A later message says what the held one follows instead** | It fits the envelope, as the exclusive or of two names. A reader that tries it on the wrong message gets a name that it does not know. |
+| **A message says how long its predecessors have been under way** | The reader waits only for the rest of their 8 s. |
+| **A node's live streams share a budget for reading at once** | Past it, or under strain, each waits 8 to 10 s, and then only sweeps. A look or a probe fetches whole pages from every keeper, and passes no queue. |
+| **Those sweeps have a budget too, which a quick one refills** | Without it, a node whose 25 streams are all 8 s late still reads once a second. The price: while reads stay slow, messages behind failed publishes in many topics wait for minutes. |
+
+| with 4.5% failing | reads for order | deliveries held over 1 s | p99 |
+|---|---|---|---|
+| before | 331 | 881 | 4,708 ms |
+| with the first three | 146 | 602 | 3,323 ms |
+
+With the overload and the cut, reads for order fell from 524 to 297. History took 23.5 packets a publish before, 22.3 now, and 22.1 with no hold.
+
+**Minutes.** A hold lasts until one read succeeds, and one sweep settles all. But a sweep counts only if it ends within 8 s, and the next was asked for at once, which could keep a long one from ending. A slow one is now followed by a pause of 8 s.
+
+## A swap during an upgrade
+
+A keeper of 0.4.0 takes a message's envelope off when it carries it home from a closed chapter, as it may once two of its fellows have died. The message then follows nothing, and passes what a stream has yet to read in that chapter.
+That fits [both sightings](promise-verdicts-on-the-core-of-0.5.0.md#the-open-swap), whose records are gone, and a test shows it. Over chapters, a message with no envelope that is 4 s old now follows an unknown one.
+
+My first guess was a read of two keepers, which passes messages over until four answer. That needs a message which is over five minutes old, or a backlog, and is still open by reading.
+
+## Repeats after a keeper fails
+
+A keeper with no mark lists a cursor's own message, which might be a retry. It is now left out if another keeper vouches for it, and it had come before the cursor's marks as no retry.
+The same for a message that only a dead root had listed would lose the retries of 0.4.0, which are not marked. So that repeat stays.
