@@ -312,6 +312,9 @@ paths:
                 key: { type: string }
                 failovers: { $ref: "#/components/schemas/Failovers" }
                 reply_to: { $ref: "#/components/schemas/Named" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
+                thread: { $ref: "#/components/schemas/Named" }
+                via: { $ref: "#/components/schemas/Name" }
       responses:
         "200": { $ref: "#/components/responses/RoomMessage" }
         default: { $ref: "#/components/responses/Error" }
@@ -363,6 +366,9 @@ paths:
                 key: { type: string }
                 failovers: { $ref: "#/components/schemas/Failovers" }
                 reply_to: { $ref: "#/components/schemas/Named" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
+                thread: { $ref: "#/components/schemas/Named" }
+                via: { $ref: "#/components/schemas/Name" }
       responses:
         "200": { $ref: "#/components/responses/RoomMessage" }
         default: { $ref: "#/components/responses/Error" }
@@ -506,6 +512,8 @@ paths:
                 unread: { type: boolean, description: "Start after the read mark." }
                 limit: { type: integer, minimum: 1, maximum: 500, default: 50 }
                 partial: { type: boolean, description: "Accept what the node has." }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
+                thread: { $ref: "#/components/schemas/Named" }
       responses:
         "200":
           description: The answer.
@@ -530,6 +538,7 @@ paths:
               properties:
                 room: { $ref: "#/components/schemas/Named" }
                 message: { $ref: "#/components/schemas/Named" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
       responses:
         "200":
           description: The answer.
@@ -551,6 +560,7 @@ paths:
               properties:
                 text: { type: string }
                 room: { $ref: "#/components/schemas/Named" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
                 from: { $ref: "#/components/schemas/Named" }
                 mentions: { type: boolean }
                 before: { $ref: "#/components/schemas/Count" }
@@ -600,6 +610,9 @@ paths:
               properties:
                 room: { $ref: "#/components/schemas/Named" }
                 after: { $ref: "#/components/schemas/AccountId" }
+                text: { type: string, description: "Part of a name, or the start of an id." }
+                waiting: { type: boolean, description: "Only those who await approval." }
+                limit: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
       responses:
         "200":
           description: The answer.
@@ -763,6 +776,292 @@ paths:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/chat/create_community:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatCreateCommunity
+      summary: Make a public room with channels and rules. Their manual is communities.md.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: { $ref: "#/components/schemas/Name" }
+                description: { type: string }
+                channels: { type: array, maxItems: 99, items: { $ref: "#/components/schemas/ChannelName" } }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [room, founder_key]
+                properties:
+                  room: { $ref: "#/components/schemas/MessageId" }
+                  founder_key: { type: string, description: "An account's export. No node keeps it." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/add_channel:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatAddChannel
+      summary: Add a channel to a public room, unless it has one of that name.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, name]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                name: { $ref: "#/components/schemas/ChannelName" }
+                announcements: { type: boolean }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [channel]
+                properties:
+                  channel: { $ref: "#/components/schemas/ChannelId" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/set_channel:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatSetChannel
+      summary: Rename a channel, close it, or keep it for announcements.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, channel]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
+                name: { $ref: "#/components/schemas/ChannelName" }
+                announcements: { type: boolean }
+                closed: { type: boolean }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/set_rules:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatSetRules
+      summary: Change a public room's rules.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                entry: { $ref: "#/components/schemas/Entry" }
+                recent: { $ref: "#/components/schemas/Duration" }
+                slow_mode: { $ref: "#/components/schemas/Duration" }
+                max_mentions: { type: integer, minimum: 0, maximum: 50 }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/approve:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatApprove
+      summary: Let newcomers write.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, who]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                who: { type: array, minItems: 1, maxItems: 500, items: { $ref: "#/components/schemas/Named" } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/time_out:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatTimeOut
+      summary: Keep a member from writing for a while.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, who, duration]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                who: { $ref: "#/components/schemas/Named" }
+                duration: { $ref: "#/components/schemas/Duration" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/ban:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatBan
+      summary: Ban people, and delete all their messages.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, who]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                who: { type: array, minItems: 1, maxItems: 500, items: { $ref: "#/components/schemas/Named" } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/report:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatReport
+      summary: Report a message to a community's moderators.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/reports:
+    post:
+      operationId: chatReports
+      summary: List the reported messages, the latest first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [reports]
+                properties:
+                  reports: { type: array, items: { type: object, additionalProperties: false, required: [message, by], properties: { message: { $ref: "#/components/schemas/RoomMessage" }, by: { type: array, items: { $ref: "#/components/schemas/AccountId" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/dismiss:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatDismiss
+      summary: End a message's reports.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/add_hook:
+    parameters: [{ $ref: "#/components/parameters/try" }]
+    post:
+      operationId: chatAddHook
+      summary: Make an incoming webhook, which is one of the user's devices.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, name]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                name: { $ref: "#/components/schemas/Name" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [path]
+                properties:
+                  path: { type: string, description: "It is secret, and is shown once." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/hooks/{secret}:
+    parameters: [{ name: secret, in: path, required: true, schema: { type: string } }]
+    post:
+      operationId: hook
+      summary: Send a message through an incoming webhook, as Slack's take it.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                text: { type: string }
+                username: { type: string, description: "The message's via, in place of the hook's name." }
+                blocks: { type: array, description: "Their texts stand in for an absent text." }
+                attachments: { type: array, description: "Each adds its pretext, title and text, or else its fallback." }
+      responses:
+        "200": { description: Three stores hold it., content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/chat/ignore:
     parameters: [{ $ref: "#/components/parameters/try" }]
     post:
@@ -817,6 +1116,7 @@ paths:
               properties:
                 room: { $ref: "#/components/schemas/Named" }
                 level: { $ref: "#/components/schemas/Level" }
+                channel: { $ref: "#/components/schemas/NamedChannel" }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
@@ -1059,6 +1359,7 @@ paths:
               properties:
                 uses: { type: integer, minimum: 0, default: 1 }
                 expires_in: { type: string, description: "Such as 12h or 7d." }
+                join: { type: string, description: "A room's link." }
       responses:
         "200":
           description: The answer.
@@ -1067,9 +1368,10 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [code, expires_at]
+                required: [code, link, expires_at]
                 properties:
                   code: { type: string }
+                  link: { type: string, description: "What follows the chat page's address." }
                   expires_at: { $ref: "#/components/schemas/Time" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1099,6 +1401,7 @@ paths:
               properties:
                 code: { type: string }
                 name: { $ref: "#/components/schemas/Name" }
+                join: { type: string, description: "A room's link." }
       responses:
         "200":
           description: The answer.
@@ -1111,6 +1414,7 @@ paths:
                 properties:
                   user: { type: string }
                   token: { type: string }
+                  room: { oneOf: [{ $ref: "#/components/schemas/MessageId" }, { type: "null" }], description: "With join. Null if that has failed, or is still under way." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/recover:
@@ -1768,6 +2072,11 @@ components:
     Role: { enum: [owner, moderator, member] }
     Level: { enum: [all, mentions, none] }
     RoomKind: { enum: [private, public, announcements, direct] }
+    ChannelId: { type: string, pattern: "^[0-9a-f]{8}$", description: "All zeros for the general one." }
+    NamedChannel: { type: string, description: "A channel's id or its name." }
+    ChannelName: { type: string, minLength: 1, maxLength: 32, description: "Lower-case letters and digits, with - or _." }
+    Entry: { enum: [open, approval, closed] }
+    Duration: { type: string, description: "Such as 30s or 1h." }
 
     Me:
       type: object
@@ -1788,7 +2097,7 @@ components:
     Room:
       type: object
       additionalProperties: false
-      required: [id, kind, name, description, open, peer, peer_absent, role, banned, left, held_up, notify, read, unread, mentions]
+      required: [id, kind, name, description, open, peer, peer_absent, role, banned, left, held_up, notify, read, unread, mentions, community]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         kind: { $ref: "#/components/schemas/RoomKind" }
@@ -1803,6 +2112,46 @@ components:
         held_up: { type: [string, "null"] }
         notify: { $ref: "#/components/schemas/Level" }
         read: { type: integer, description: "The position up to which the room has been read." }
+        unread: { type: integer, minimum: 0, maximum: 999 }
+        mentions: { type: integer, minimum: 0, maximum: 999 }
+        community: { oneOf: [{ $ref: "#/components/schemas/Community" }, { type: "null" }] }
+
+    Community:
+      type: object
+      additionalProperties: false
+      required: [founder, rules_version, entry, slow_mode, max_mentions, waiting, timed_out_until, reports, channels]
+      properties:
+        founder: { $ref: "#/components/schemas/AccountId" }
+        rules_version: { type: string, description: "When it changes, other messages may be folded." }
+        entry: { $ref: "#/components/schemas/Entry" }
+        slow_mode: { type: integer, description: "Seconds, or 0." }
+        max_mentions: { type: integer, description: "0 for no limit." }
+        waiting: { type: boolean, description: "You await approval." }
+        timed_out_until: { oneOf: [{ $ref: "#/components/schemas/Time" }, { type: "null" }] }
+        reports: { type: integer, description: "For a moderator, the reported messages." }
+        channels: { type: array, items: { $ref: "#/components/schemas/Channel" } }
+
+    Channel:
+      type: object
+      additionalProperties: false
+      required: [id, name, announcements, closed, notify, read, unread, mentions]
+      properties:
+        id: { $ref: "#/components/schemas/ChannelId" }
+        name: { $ref: "#/components/schemas/ChannelName" }
+        announcements: { type: boolean }
+        closed: { type: boolean }
+        notify: { $ref: "#/components/schemas/Level" }
+        read: { type: integer }
+        unread: { type: integer, minimum: 0, maximum: 999 }
+        mentions: { type: integer, minimum: 0, maximum: 999 }
+
+    ChannelUnread:
+      type: object
+      additionalProperties: false
+      required: [id, read, unread, mentions]
+      properties:
+        id: { $ref: "#/components/schemas/ChannelId" }
+        read: { type: integer }
         unread: { type: integer, minimum: 0, maximum: 999 }
         mentions: { type: integer, minimum: 0, maximum: 999 }
 
@@ -1824,6 +2173,7 @@ components:
         read: { type: integer, description: "The position up to which the room has been read." }
         unread: { type: integer, minimum: 0, maximum: 999 }
         mentions: { type: integer, minimum: 0, maximum: 999 }
+        channels: { type: array, items: { $ref: "#/components/schemas/ChannelUnread" }, description: "Only of a community." }
 
     Invitation:
       type: object
@@ -1861,7 +2211,7 @@ components:
     RoomMessage:
       type: object
       additionalProperties: false
-      required: [id, room, account, name, origin, sent_at, position, late, text, file, edited, mentions_me, reply_to, reactions]
+      required: [id, room, account, name, origin, sent_at, position, late, text, file, edited, mentions_me, reply_to, reactions, channel, thread, replies, via, folded]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         room: { $ref: "#/components/schemas/MessageId" }
@@ -1881,6 +2231,11 @@ components:
         mentions_me: { type: boolean }
         reply_to: { oneOf: [{ $ref: "#/components/schemas/Quote" }, { type: "null" }] }
         reactions: { type: array, items: { $ref: "#/components/schemas/Reaction" } }
+        channel: { $ref: "#/components/schemas/ChannelId" }
+        thread: { oneOf: [{ $ref: "#/components/schemas/Quote" }, { type: "null" }] }
+        replies: { type: integer, minimum: 0, maximum: 999, description: "In its own thread." }
+        via: { type: [string, "null"], description: "Show it beside the name, and never in its place." }
+        folded: { enum: [unapproved, timeout, slow_mode, mentions, announcements, closed, no_channel, null], description: "The rule that it breaks." }
 
     Quote:
       type: object
@@ -1921,6 +2276,7 @@ components:
       properties:
         room: { $ref: "#/components/schemas/MessageId" }
         id: { $ref: "#/components/schemas/MessageId" }
+        channel: { $ref: "#/components/schemas/ChannelId", description: "Unless it is the general one." }
 
     RoomPage:
       type: object
@@ -1969,9 +2325,11 @@ components:
     Member:
       type: object
       additionalProperties: false
-      required: [account, name, mention, role]
+      required: [account, name, mention, role, waiting, timed_out_until]
       properties:
         account: { $ref: "#/components/schemas/AccountId" }
         name: { type: [string, "null"] }
         mention: { type: [string, "null"] }
         role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who is banned." }
+        waiting: { type: boolean, description: "For approval." }
+        timed_out_until: { oneOf: [{ $ref: "#/components/schemas/Time" }, { type: "null" }] }

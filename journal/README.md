@@ -330,6 +330,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A file must fit in its sender's quota](a-file-must-fit-its-quota.md)
 - [A move erases the key on the old node](a-move-erases-the-key.md)
 - [An undated export says what it had](what-an-undated-export-had.md)
+- [A community is one room, whose rules fold messages and void none](communities.md)
 - [Rooms converge without an agreed order](rooms-without-an-order.md)
 - [Why rooms do not use p2panda](rooms-trying-p2panda.md)
 - [Copies of a room's key are repeatable, by a published construction](rooms-review-of-key-copies.md)

@@ -22,7 +22,7 @@ use failures::explained;
 pub use plain::back_up;
 pub(crate) use renewal::name_aside;
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 pub struct Database {
     pub path: PathBuf,

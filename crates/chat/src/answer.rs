@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use base::{NodeId, Stamp};
+use rooms::community::{Entry, Fold};
 use rooms::record::Role;
-use rooms::{AccountId, Kind, Level, Number, Position, RecordId, RoomId};
+use rooms::{AccountId, ChannelId, Kind, Level, Number, Position, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 use sessions::json::calendar_time;
 
@@ -55,6 +56,46 @@ pub struct Room {
     pub notify: Option<Level>,
     #[serde(flatten)]
     pub counts: Unread,
+    pub community: Option<Community>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Community {
+    pub founder: AccountId,
+    /// While it stays the same, so does what is folded.
+    pub rules_version: base::MessageId,
+    pub entry: Entry,
+    /// In seconds. These two are zero for none.
+    pub slow_mode: u64,
+    pub max_mentions: u8,
+    /// These two are about the one who asks.
+    pub waiting: bool,
+    pub timed_out_until: Option<String>,
+    /// For a moderator, how many messages are reported.
+    pub reports: usize,
+    pub channels: Vec<Channel>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Channel {
+    pub id: ChannelId,
+    pub name: String,
+    pub announcements: bool,
+    pub closed: bool,
+    pub notify: Level,
+    #[serde(flatten)]
+    pub counts: Unread,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reports {
+    pub reports: Vec<Reported>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reported {
+    pub message: Message,
+    pub by: Vec<AccountId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +127,16 @@ pub struct Message {
     pub mentions_me: bool,
     pub reply_to: Option<Quote>,
     pub reactions: Vec<Reaction>,
+    #[serde(default)]
+    pub channel: ChannelId,
+    /// The message that its thread began with.
+    pub thread: Option<Quote>,
+    /// How many its own thread has.
+    #[serde(default)]
+    pub replies: u32,
+    /// Whom its author says that it speaks for.
+    pub via: Option<String>,
+    pub folded: Option<Fold>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,9 +206,9 @@ pub struct Updates {
     pub me: bool,
     /// The node has lost what it showed at the cursor, so messages may repeat, with other positions.
     pub rebuilt: bool,
-    /// The rooms with unread history that was left out, as from before a [login](crate::Login).
+    /// The channels with unread history that was left out, as from before a [login](crate::Login).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub left_out: BTreeSet<RoomId>,
+    pub left_out: BTreeSet<(RoomId, ChannelId)>,
     /// The last deletion has more lines, and the cursor stands before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfinished: Option<Unfinished>,
@@ -185,12 +236,24 @@ pub struct RoomUnread {
     pub room: RoomId,
     #[serde(flatten)]
     pub counts: Unread,
+    /// Only of a community.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub channels: Vec<ChannelUnread>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChannelUnread {
+    pub id: ChannelId,
+    #[serde(flatten)]
+    pub counts: Unread,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Deleted {
     pub room: RoomId,
     pub id: RecordId,
+    #[serde(default, skip_serializing_if = "ChannelId::is_general")]
+    pub channel: ChannelId,
     /// Only after a [login](crate::Login).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub later_lines: Vec<LineId>,
@@ -213,6 +276,10 @@ pub struct Person {
     pub mention: Option<String>,
     /// `None` for one who is banned.
     pub role: Option<Role>,
+    /// For a moderator's approval.
+    #[serde(default)]
+    pub waiting: bool,
+    pub timed_out_until: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

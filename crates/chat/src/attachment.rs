@@ -3,7 +3,7 @@
 use client::{Code, Refusal, invalid};
 use rooms::file::{File, MAX_CAPTION, MAX_FILE_NAME, MAX_PIECE, MAX_PIECES, MAX_SIZE};
 use rooms::record::Content;
-use rooms::{AccountId, Action, RecordId};
+use rooms::{AccountId, Action, Label, RecordId};
 
 use crate::call::{Attachment, send_key};
 
@@ -24,7 +24,11 @@ pub fn check_name(name: &str) -> Result<(), Refusal> {
 }
 
 impl Attachment {
-    pub(super) fn action(&self, answers: Option<(RecordId, AccountId)>) -> Result<Action, Refusal> {
+    pub(super) fn action(
+        &self,
+        answers: Option<(RecordId, AccountId)>,
+        label: Label,
+    ) -> Result<Action, Refusal> {
         let parse = |receipt: &String| receipt.parse().map_err(invalid);
         let file = Box::new(File {
             name: self.name.clone(),
@@ -42,7 +46,7 @@ impl Attachment {
                 format!("a file's text is at most {MAX_CAPTION} bytes"),
             ))
         } else {
-            Ok(Action::Send { content: Content::File { file, text, answers }, key })
+            Ok(Action::Send { content: Content::File { file, text, answers }, label, key })
         }
     }
 }

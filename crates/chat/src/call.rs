@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use base::Stamp;
 use client::{Code, Refusal};
+use rooms::community::Entry;
 use rooms::record::Role;
 use rooms::{Kind, Level, Number, Position, RoomId};
 use serde::de::DeserializeOwned;
@@ -35,6 +36,16 @@ pub enum Call {
         #[arg(long)]
         description: Option<String>,
     },
+    /// Makes a public room with channels and rules, and shows its founder's key once. Keep that off your devices.
+    CreateCommunity {
+        name: String,
+        #[arg(long)]
+        description: Option<String>,
+        /// One besides general. It may be repeated.
+        #[arg(long = "channel", value_name = "NAME")]
+        #[serde(default)]
+        channels: Vec<String>,
+    },
     /// Joins a room by a link.
     Join { link: String },
     /// Accepts an invitation, or a request for direct messages.
@@ -59,6 +70,18 @@ pub enum Call {
         /// The message that it answers.
         #[arg(long, value_name = "MESSAGE")]
         reply_to: Option<String>,
+        /// [default: that of the thread or of the answered message, or else general]
+        #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        channel: Option<String>,
+        /// The message whose thread it goes to.
+        #[arg(long, value_name = "MESSAGE")]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        thread: Option<String>,
+        /// Whom a bot or a bridge speaks for. It is shown beside your name.
+        #[arg(long, value_name = "NAME")]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        via: Option<String>,
     },
     /// Stores one piece, in base64, of a file of `size` bytes.
     #[command(skip)]
@@ -94,7 +117,14 @@ pub enum Call {
     /// Shows a page of a room's messages, oldest first: the latest, unless you say where.
     Messages(PageQuery),
     /// Marks a room as read for all your devices, up to a message or to its end.
-    MarkRead { room: String, message: Option<String> },
+    MarkRead {
+        room: String,
+        message: Option<String>,
+        /// Only this channel.
+        #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        channel: Option<String>,
+    },
     /// Finds messages in your rooms, newest first.
     Search(Search),
     /// Shows what is new in all your rooms since a cursor, or without one gives a cursor.
@@ -116,6 +146,18 @@ pub enum Call {
         /// The `next` of the part before.
         #[arg(long)]
         after: Option<String>,
+        /// Only those with this in their names, or at the start of their ids.
+        #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        text: Option<String>,
+        /// Only those who await approval.
+        #[arg(long)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        waiting: bool,
+        /// 1 to 1000 [default: 1000]
+        #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        limit: Option<usize>,
     },
     /// Changes a room's name, its description, or whether it hears uninvited nodes.
     Describe {
@@ -163,12 +205,83 @@ pub enum Call {
         #[serde(default)]
         undo: bool,
     },
+    /// Bans up to 500 people, and deletes all their messages.
+    Ban {
+        room: String,
+        #[arg(required = true)]
+        who: Vec<String>,
+    },
     /// Lifts a ban.
     Unban { room: String, who: String },
     /// Deletes a message.
     Delete { room: String, message: String },
     /// Deletes all of a person's messages.
     Purge { room: String, who: String },
+    /// Adds a channel to a public room.
+    AddChannel {
+        room: String,
+        name: String,
+        /// Only moderators write there.
+        #[arg(long)]
+        #[serde(default)]
+        announcements: bool,
+    },
+    /// Renames a channel, closes or opens it, or keeps it for announcements.
+    SetChannel {
+        room: String,
+        channel: String,
+        #[arg(long)]
+        name: Option<String>,
+        #[arg(long)]
+        announcements: Option<bool>,
+        #[arg(long)]
+        closed: Option<bool>,
+    },
+    /// Changes a public room's rules. Against a wave of spam: --entry approval --recent 1h
+    SetRules {
+        room: String,
+        /// open, approval or closed
+        #[arg(long, value_parser = word::<Entry>)]
+        entry: Option<Entry>,
+        /// As the entry ceases to be open, those who have joined within this time need approval too.
+        #[arg(long, value_parser = base::duration::parse)]
+        #[serde(default, with = "base::duration::optional")]
+        recent: Option<Duration>,
+        /// The time between two messages of one member, or 0s for none.
+        #[arg(long, value_parser = base::duration::parse)]
+        #[serde(default, with = "base::duration::optional")]
+        slow_mode: Option<Duration>,
+        /// In one message, or 0 for no limit.
+        #[arg(long)]
+        max_mentions: Option<u8>,
+    },
+    /// Lets up to 500 newcomers write.
+    Approve {
+        room: String,
+        #[arg(required = true)]
+        who: Vec<String>,
+    },
+    /// Keeps a member from writing for a time such as 10m, or with 0s ends that.
+    TimeOut {
+        room: String,
+        who: String,
+        #[arg(value_parser = base::duration::parse)]
+        #[serde(with = "base::duration")]
+        duration: Duration,
+    },
+    /// Reports a message to a community's moderators.
+    Report { room: String, message: String },
+    /// Lists the reported messages.
+    Reports { room: String },
+    /// Ends the reports of a message, and lets it stay.
+    Dismiss { room: String, message: String },
+    /// Makes a secret path at which a program can send as you, with Slack's JSON. `revoke-device` ends it.
+    AddHook {
+        room: String,
+        name: String,
+        #[arg(long)]
+        channel: Option<String>,
+    },
     /// Hides a person's messages and invitations from you.
     Ignore { who: String },
     /// Shows them again.
@@ -178,6 +291,10 @@ pub enum Call {
         room: String,
         #[arg(value_parser = word::<Level>)]
         level: Level,
+        /// Only for this channel.
+        #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        channel: Option<String>,
     },
     /// Has your notifications posted to a URL, and shows the secret that signs them.
     AddWebhook { url: String },
@@ -208,7 +325,12 @@ pub enum Call {
     /// Ends a device's token and its connections.
     RevokeDevice { name: String },
     /// Shows your account's secret key and rooms. Whoever has that text is you.
-    Export {},
+    Export {
+        /// Writes this room's messages as JSON lines instead.
+        #[arg(long)]
+        #[serde(skip)]
+        room: Option<String>,
+    },
     /// Takes an exported account in place of yours, which must be in no room. The node that exported it erases it.
     Import {
         account: String,
@@ -226,16 +348,24 @@ pub enum Call {
         #[arg(long, value_parser = base::duration::parse)]
         #[serde(default, with = "base::duration::optional")]
         expires_in: Option<Duration>,
+        /// The link of a room that they then join.
+        #[arg(long, value_name = "LINK")]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        join: Option<String>,
     },
     /// Ends all such codes. For the admin.
     CloseSignUps {},
-    /// Makes a user by such a code, and shows its token once. It needs no token.
+    /// Makes a user by such a code or its whole link, and shows its token once. It needs no token.
     SignUp {
         code: String,
         /// A code from `user reset` needs none.
         #[serde(default)]
         #[arg(default_value = "", hide_default_value = true)]
         name: String,
+        /// The link of a room that they then join.
+        #[arg(skip)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        join: Option<String>,
     },
     /// Exports the accounts that a revoked user had, or that an import replaced. For the admin.
     Recover { user: String },
@@ -306,6 +436,14 @@ pub struct PageQuery {
     #[arg(long)]
     #[serde(default)]
     pub partial: bool,
+    /// Only this channel, with its threads.
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub channel: Option<String>,
+    /// Only the thread of this message.
+    #[arg(long, value_name = "MESSAGE")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub thread: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize, clap::Args)]
@@ -316,6 +454,10 @@ pub struct Search {
     /// Only in this room.
     #[arg(long)]
     pub room: Option<String>,
+    /// Only in this channel of it.
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub channel: Option<String>,
     /// Only by this account.
     #[arg(long, value_name = "WHO")]
     pub from: Option<String>,
@@ -344,6 +486,12 @@ pub struct Attachment {
     pub failovers: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub channel: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub thread: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub via: Option<String>,
 }
 
 impl PageQuery {
@@ -385,6 +533,7 @@ impl Call {
                 | Self::Search(_)
                 | Updates { .. }
                 | Members { .. }
+                | Reports { .. }
                 | Download { .. }
                 | Preview { .. }
         )
@@ -396,15 +545,19 @@ impl Call {
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
-            LiveUpdates { .. } | NoteAttempt(_) => true,
+            LiveUpdates { .. } | NoteAttempt(_) | Reports { .. } => true,
             AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
             Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.
-            Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
-                !device.is_limited()
-            }
+            Devices {}
+            | AddDevice { .. }
+            | AddHook { .. }
+            | RevokeDevice { .. }
+            | Export { .. }
+            | Import { .. } => !device.is_limited(),
             Rename { .. }
             | Create { .. }
+            | CreateCommunity { .. }
             | Join { .. }
             | Accept { .. }
             | Decline { .. }
@@ -431,7 +584,15 @@ impl Call {
             | CloseLinks { .. }
             | SetRole { .. }
             | Remove { .. }
+            | Ban { .. }
             | Unban { .. }
+            | AddChannel { .. }
+            | SetChannel { .. }
+            | SetRules { .. }
+            | Approve { .. }
+            | TimeOut { .. }
+            | Report { .. }
+            | Dismiss { .. }
             | Delete { .. }
             | Purge { .. } => !device.read_only,
         };

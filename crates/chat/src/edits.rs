@@ -122,7 +122,7 @@ impl Edits {
 pub fn outlived_edit(timeline: &Timeline, room: RoomId, id: RecordId) -> Result<Option<Action>> {
     let Some(kept) = timeline.message(room, id)? else { return Ok(None) };
     let edit = timeline.standing(room, id, kept.message.post.author, None)?;
-    Ok(edit.as_ref().and_then(renewal).map(|content| Action::Send { content, key: None }))
+    Ok(edit.as_ref().and_then(renewal).map(|content| Action::send(content, None)))
 }
 
 /// The same edit or reaction again, below any later one of its author's.

@@ -28,6 +28,13 @@ impl From<Error<Refusal>> for Failure {
         use Error::*;
         let code = match error {
             Network(refusal) => return refusal.into(),
+            SlowMode(_) => return Refusal::new(Code::Throttled, error.to_string()).unsent().into(),
+            NoChannel => Code::NotFound,
+            ChannelClosed | Announcements | Unapproved | TimedOut(_) => Code::Forbidden,
+            NoCommunity | ChannelName | ChannelExists | Rule | People | Mentions(_) => {
+                Code::Invalid
+            }
+            TooManyChannels | TooManyLevels | TooManyReports => Code::Invalid,
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
             NotMember | Closed | Banned | Role | Overruled | Void | NotAuthor | Uninvited => {
                 Code::Forbidden

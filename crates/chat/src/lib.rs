@@ -19,7 +19,7 @@
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
 //! | `model` | the driver and the next four, which the parts above are lent |
 //! | `accounts/` | which account each user has |
-//! | `messages` | the rooms' messages |
+//! | `messages`, `channel_marks` | the rooms' messages, and how far each channel has been read |
 //! | `notes` | what siblings tell each other of marks and notifications |
 //! | `uplink/` | the driver's publishes, reads and streams, and who pays for them |
 //! | `call`, [`answer`], `words`, `failure`, `reply` | what users ask, and what they are told |
@@ -33,6 +33,7 @@ mod asker;
 mod attachment;
 mod attempt;
 mod call;
+mod channel_marks;
 mod damage;
 mod edits;
 mod engine;

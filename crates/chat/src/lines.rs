@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use rooms::{AccountId, Position, RecordId, RoomId};
+use rooms::{AccountId, ChannelId, Position, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
 /// How a notice is stored, so that it reads well outside IRC.
@@ -54,6 +54,7 @@ pub struct Said {
 #[derive(Serialize, Deserialize)]
 pub struct Aside {
     pub room: RoomId,
+    pub channel: ChannelId,
     pub of: Origin,
     pub account: AccountId,
     pub name: String,

@@ -12,6 +12,7 @@ use chat_store::record_copy::{self, RecordCopy};
 use chat_store::timeline::{Kept, Room, Timeline};
 use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, Saved, Scope};
 
+use crate::channel_marks::ChannelMarks;
 use crate::host::{Driver, Host};
 use crate::wrapping;
 
@@ -19,6 +20,7 @@ pub struct Messages {
     /// It is written once more before the timeline closes its file.
     record_copy: RecordCopy,
     pub timeline: Timeline,
+    pub channel_marks: ChannelMarks,
     /// The rooms whose backlogs are being placed.
     placing: BTreeSet<RoomId>,
     /// The timeline's numbers at which these last changed, if they have since the start.
@@ -55,7 +57,16 @@ impl Messages {
             }
         }
         let (placing, room_changes, account_changes) = Default::default();
-        Ok(Self { record_copy, timeline, placing, room_changes, account_changes, started })
+        let channel_marks = ChannelMarks::load(&timeline.database)?;
+        Ok(Self {
+            record_copy,
+            timeline,
+            channel_marks,
+            placing,
+            room_changes,
+            account_changes,
+            started,
+        })
     }
 
     pub fn tick(&mut self, host: &dyn Host, driver: &mut Driver) -> Result<()> {
@@ -79,6 +90,11 @@ impl Messages {
         self.timeline.commit()?;
         self.record_copy.on_commit();
         Ok(())
+    }
+
+    pub fn forget(&mut self, room: RoomId) -> Result<()> {
+        self.channel_marks.forget(&self.timeline.database, room)?;
+        self.timeline.forget(room)
     }
 
     pub fn note_room_change(&mut self, room: RoomId) {

@@ -60,6 +60,11 @@ pub fn link(name: &str) -> Option<(&str, &str)> {
     name.trim().rsplit('=').next()?.split_once('.')
 }
 
+/// A link to a room. The chat page puts its own address in front.
+pub fn room_link(text: &str) -> Result<rooms::Link, Refusal> {
+    text.rsplit('=').next().unwrap_or_default().parse().map_err(invalid)
+}
+
 pub fn linked_message(name: &str) -> Option<&str> {
     link(name).map(|(_, message)| message)
 }

@@ -15,7 +15,7 @@ use chat_store::Database;
 use client::Id;
 use client::notifications::SubscriptionId;
 use mesh::{Command, Cursor, Reply, Start};
-use rooms::{AccountId, Mark, RecordId, RoomId};
+use rooms::{AccountId, ChannelId, Mark, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 use users::Siblings;
 
@@ -41,6 +41,7 @@ enum Note {
     Sent(SubscriptionId, Id<16>),
     Mark(AccountId, RoomId, Mark),
     Declined(AccountId, RecordId),
+    ChannelMark(AccountId, RoomId, ChannelId, Mark),
 }
 
 pub struct Notes {
@@ -50,6 +51,7 @@ pub struct Notes {
     /// What is to be published, and what is on its way.
     outbox: VecDeque<Note>,
     marked: BTreeSet<(AccountId, RoomId)>,
+    channel_marks: BTreeMap<(AccountId, RoomId, ChannelId), Mark>,
     publishing: Option<Vec<Note>>,
     next_publish: Instant,
 
@@ -61,7 +63,7 @@ pub struct Notes {
     taken: Stamp,
 
     /// Siblings' marks, until their rooms have been read here.
-    pub marks: BTreeMap<(AccountId, RoomId), Mark>,
+    pub marks: BTreeMap<(AccountId, RoomId, Option<ChannelId>), Mark>,
     sent: HashSet<(SubscriptionId, Id<16>)>,
     sent_in_order: VecDeque<(Stamp, SubscriptionId, Id<16>)>,
     /// When a sibling last served each.
@@ -77,6 +79,7 @@ impl Notes {
             siblings,
             outbox: VecDeque::new(),
             marked: BTreeSet::new(),
+            channel_marks: BTreeMap::new(),
             publishing: None,
             next_publish: Instant::default(),
             cursor: None,
@@ -119,6 +122,17 @@ impl Notes {
             self.marked.insert((account, room));
             self.next_publish = if is_pressing { Instant::default() } else { self.next_publish };
         }
+    }
+
+    /// It goes with the room's.
+    pub fn tell_channel_mark(
+        &mut self,
+        account: AccountId,
+        room: RoomId,
+        channel: ChannelId,
+        mark: Mark,
+    ) {
+        self.channel_marks.insert((account, room, channel), mark);
     }
 
     pub fn tell_sent(&mut self, subscription: SubscriptionId, id: Id<16>) {
@@ -210,14 +224,21 @@ impl Notes {
                     };
                     Note::Mark(account, room, mark.clone())
                 }
+                None if let Some(((account, room, channel), mark)) =
+                    self.channel_marks.pop_first() =>
+                {
+                    Note::ChannelMark(account, room, channel, mark)
+                }
                 None => break,
             };
             // Each has its length, so that a later release can add kinds.
             bytes.extend(codec::encode(&codec::encode(&note)));
             notes.push(note);
         }
-        let (clock, is_last) =
-            (self.host.clock(), self.outbox.is_empty() && self.marked.is_empty());
+        let (clock, is_last) = (
+            self.host.clock(),
+            self.outbox.is_empty() && self.marked.is_empty() && self.channel_marks.is_empty(),
+        );
         self.next_publish = clock.instant() + if is_last { INTERVAL } else { Duration::ZERO };
         if notes.is_empty() {
             return;
@@ -236,6 +257,9 @@ impl Notes {
                 {
                     match note {
                         Note::Mark(account, room, _) => _ = self.marked.insert((account, room)),
+                        Note::ChannelMark(account, room, channel, mark) => {
+                            self.channel_marks.entry((account, room, channel)).or_insert(mark);
+                        }
                         note => self.outbox.push_back(note),
                     }
                     self.next_publish = self.host.clock().instant() + PAUSE;
@@ -275,7 +299,12 @@ impl Notes {
                         self.sent_in_order.push_back((sent_at, subscription, id));
                     }
                 }
-                Ok(Note::Mark(account, room, mark)) => _ = self.marks.insert((account, room), mark),
+                Ok(Note::Mark(account, room, mark)) => {
+                    _ = self.marks.insert((account, room, None), mark)
+                }
+                Ok(Note::ChannelMark(account, room, channel, mark)) => {
+                    self.marks.insert((account, room, Some(channel)), mark);
+                }
                 Ok(Note::Declined(account, invitation)) => _ = driver.decline(account, invitation),
                 _ => {}
             }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Instant;
-use chat_store::timeline::{Kept, Lookup, Places, Query};
+use chat_store::timeline::{ALWAYS, Kept, Lookup, Places, Query};
 use client::{Code, Refusal, invalid};
+use rooms::text::Mention;
 use rooms::{AccountId, Position, RoomId, Standing};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -89,6 +90,13 @@ impl Searches {
         query.author = search.from.as_ref().map(|it| view.find_account(it)).transpose()?;
         if search.mentions {
             query.mentions = view.aliases();
+            query.mentions.insert(Mention::everybody(), ALWAYS);
+        }
+        if let Some(name) = &search.channel {
+            let room = search.room.as_ref().ok_or_else(|| invalid("a channel needs its room"))?;
+            let room = view.find_room(room)?;
+            query.channel =
+                Some(view.find_channel(room, name)?).filter(|_| driver.is_community(room));
         }
         if query.is_empty() || query.words() > MAX_WORDS {
             let rule = format!("search for 1 to {MAX_WORDS} words, a person or your mentions");
@@ -193,6 +201,7 @@ fn found(view: View, plan: &Plan, places: &Places) -> Result<Found, Failure> {
         Ok(driver.room(asker.account, kept.room).is_ok()
             && messages.stays_shown(driver, kept)
             && !account.ignored.contains(&kept.message.post.author)
+            && (plan.lookup.query.mentions.is_empty() || view.is_mentioned_in(kept)?)
             && timeline.has_phrases(kept, &plan.lookup.query)?)
     };
     let (messages, rest) = view.fetch(places, plan.lookup.limit, MAX_BYTES, stays)?;

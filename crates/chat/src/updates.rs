@@ -10,7 +10,7 @@ use client::{Code, Refusal};
 use rooms::record::Amendment;
 use rooms::{AccountId, Kind, Number, RecordId, Request, RoomId};
 
-use crate::answer::{Deleted, Reacted, RoomUnread, Updates};
+use crate::answer::{Deleted, Reacted, Updates};
 use crate::asker::Asker;
 use crate::call::Login;
 use crate::failure::Failure;
@@ -140,7 +140,7 @@ impl News {
                     && (kept.position > Some(view.account().mark(room))
                         || kept.message.sent_at >= login.at
                         || view.timeline.is_reviewed(&kept));
-                updates.left_out.extend(is_unread.then_some(room));
+                updates.left_out.extend(is_unread.then(|| (room, view.channel_of(&kept))));
                 continue;
             }
             if kept.is_shown
@@ -180,8 +180,10 @@ impl News {
         updates.rebuilt |= Some(&after) < self.repeats.get(&asker.account);
         for room in rooms {
             let changed = view.timeline.room(room).number.max(counts.marked(asker.account, room));
-            if changed > after || is_account_new {
-                updates.unread.push(RoomUnread { room, counts: counts.count(view, room)? });
+            // Its rules say which mentions count.
+            let has_new_rules = view.driver.is_community(room) && updates.rooms.contains(&room);
+            if changed > after || is_account_new || has_new_rules {
+                updates.unread.push(counts.by_channel(view, room)?);
             }
         }
         Ok(updates)
@@ -235,7 +237,8 @@ fn tell(
     let (room, post) = (kept.room, &kept.message.post);
     let amendment = post.body.content.amendment();
     if !kept.is_shown && amendment.is_none() {
-        updates.deleted.push(Deleted { room, id: post.id, later_lines: Vec::new() });
+        let channel = view.channel_of(kept);
+        updates.deleted.push(Deleted { room, id: post.id, channel, later_lines: Vec::new() });
         return Ok(0);
     }
     let is_held_back = amendment.is_none() && !kept.is_placed();
@@ -257,7 +260,7 @@ fn tell(
             push(&mut updates.asides, Aside::edit(post.id, view.message(&target)?))
         }
         (Some(target), None) => push(&mut updates.edited, view.message(&target)?),
-        (Some(_), Some(emoji)) => {
+        (Some(target), Some(emoji)) => {
             let standing = view.timeline.standing(room, message, post.author, Some(emoji))?;
             let reacted = Reacted {
                 room,
@@ -272,7 +275,9 @@ fn tell(
                 return Ok(push(&mut updates.reactions, reacted));
             }
             // A deletion names the lines of the records that give a reaction, and this one may take it back.
-            let aside = standing.and_then(|it| Aside::reaction(it.message.post.id, reacted));
+            let aside = standing.and_then(|it| {
+                Aside::reaction(it.message.post.id, view.channel_of(&target), reacted)
+            });
             aside.map_or(0, |it| push(&mut updates.asides, it))
         }
     })

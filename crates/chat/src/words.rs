@@ -4,13 +4,13 @@ use std::fmt;
 
 use client::notifications::{Subscription, Subscriptions};
 use rooms::text::excerpt;
-use rooms::{Kind, RecordId};
+use rooms::{ChannelId, Kind, RecordId};
 use serde::Serialize;
 use serde_json::{Value, from_value, json};
 
 use crate::answer::{
-    Device, Found, Invitation, MAX_UNREAD, Me, Members, Message, Page, Quote, Reacted, Unread,
-    Updates,
+    Community, Device, Found, Invitation, MAX_UNREAD, Me, Members, Message, Page, Quote, Reacted,
+    Reported, Reports, Unread, Updates,
 };
 use crate::call::Call;
 use crate::lines::{Aside, Origin, STORED_NOTICE, Said};
@@ -44,6 +44,15 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
             let Subscriptions { subscriptions } = from_value(answer)?;
             return Ok(subscriptions.into_iter().map(subscription).collect());
         }
+        Call::Reports { .. } => return Ok(reports(from_value(answer)?)),
+        Call::CreateCommunity { .. } => {
+            let advice = "Its founder's key is shown only now. Keep it off your devices:";
+            let [room, key] = ["room", "founder_key"].map(|it| from_value(answer[it].take()));
+            return Ok(vec![room?, advice.into(), key?]);
+        }
+        Call::AddChannel { .. } => "channel",
+        Call::AddHook { .. } => "path",
+        Call::SignUpLink { join: Some(_), .. } => "link",
         Call::Recover { .. } => return from_value(answer["accounts"].take()),
         Call::Create { .. } | Call::Join { .. } | Call::Accept { .. } | Call::Direct { .. } => {
             "room"
@@ -52,7 +61,7 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
         Call::AddWebhook { .. } => "secret",
         Call::PushKey {} => "key",
         Call::Link { .. } => "link",
-        Call::Export {} => "account",
+        Call::Export { .. } => "account",
         Call::Import { .. } if answer["warning"].is_string() => "warning",
         Call::AddDevice { .. } | Call::SignUp { .. } => "token",
         Call::SignUpLink { .. } => "code",
@@ -62,24 +71,51 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
 }
 
 fn me(me: Me) -> Vec<String> {
-    let rooms = me.rooms.iter().map(|room| {
+    let rooms = me.rooms.iter().flat_map(|room| {
         let out = if room.banned { "banned" } else { "removed" };
         let role = room.role.as_ref().map_or(out.into(), word);
         let level = room.notify.filter(|it| *it != rooms::Level::default_for(room.kind));
         let level = level.map(|it| format!("  (notify: {})", word(&it))).unwrap_or_default();
-        format!(
+        let line = format!(
             "room {}  {}  {role}  {}{}{level}",
             room.id,
             word(&room.kind),
             room.name,
             counts(room.counts)
-        )
+        );
+        [line].into_iter().chain(room.community.iter().flat_map(community))
     });
     let invitations = me.invitations.iter().map(|it| format!("invitation {}  {it}", it.id));
     let ignored = me.ignored.iter().map(|account| format!("ignoring {account}"));
     let account = format!("account {}  {}", me.account, me.name);
     let doubt = me.catching_up.then(|| "The node is still reading this list.".into());
     [account].into_iter().chain(doubt).chain(rooms).chain(invitations).chain(ignored).collect()
+}
+
+fn community(it: &Community) -> Vec<String> {
+    let notes = [
+        (it.entry != Default::default()).then(|| format!("entry: {}", word(&it.entry))),
+        (it.slow_mode > 0).then(|| format!("slow mode: {} s", it.slow_mode)),
+        (it.max_mentions > 0).then(|| format!("mentions in a message: {}", it.max_mentions)),
+        (it.reports > 0).then(|| format!("reports: {}", it.reports)),
+        it.waiting.then(|| "you await approval".into()),
+        it.timed_out_until.as_ref().map(|at| format!("you are timed out until {at:.19}Z")),
+    ];
+    let channels = it.channels.iter().map(|it| {
+        let kind = [(it.announcements, "  announcements"), (it.closed, "  closed")];
+        format!("channel {}  #{}{}{}", it.id, it.name, those(&kind), counts(it.counts))
+    });
+    notes.into_iter().flatten().chain(channels).map(|line| format!("  {line}")).collect()
+}
+
+fn those(notes: &[(bool, &str)]) -> String {
+    notes.iter().filter(|it| it.0).map(|it| it.1).collect()
+}
+
+fn reports(Reports { reports }: Reports) -> Vec<String> {
+    let none = reports.is_empty().then(|| "Nothing is reported.".into());
+    let line = |Reported { message, by }| format!("{message}  (reports: {})", by.len());
+    reports.into_iter().map(line).chain(none).collect()
 }
 
 fn counts(Unread { unread, mentions, .. }: Unread) -> String {
@@ -107,7 +143,10 @@ fn found(Found { messages, older, complete }: Found) -> Vec<String> {
 fn members(Members { members, links, next }: Members) -> Vec<String> {
     let people = members.iter().map(|it| {
         let role = it.role.as_ref().map_or("banned".into(), word);
-        format!("{}  {role:9}  {}", it.account, it.name.as_deref().unwrap_or("(has not joined)"))
+        let name = it.name.as_deref().unwrap_or("(has not joined)");
+        let notes =
+            [(it.waiting, "  (awaits approval)"), (it.timed_out_until.is_some(), "  (timed out)")];
+        format!("{}  {role:9}  {name}{}", it.account, those(&notes))
     });
     let links = (links > 0).then(|| format!("Open links: {links}"));
     people.chain(links).chain(next.map(|it| format!("More: --after {it}"))).collect()
@@ -172,8 +211,16 @@ impl Message {
     }
 
     fn plain_with(&self, quote: Option<String>, text: Option<&str>) -> String {
-        let notes = [(self.late, "(delayed) "), (self.edited, "(edited) ")];
-        let notes: String = notes.iter().filter(|it| it.0).map(|it| it.1).collect();
+        // A deletion counts lines with space for only one of the first two.
+        let is_folded = self.folded.is_some();
+        let notes = [
+            (is_folded, "(folded) "),
+            (self.late && !is_folded, "(delayed) "),
+            (self.edited, "(edited) "),
+        ];
+        let mut notes = those(&notes);
+        notes.extend(self.thread.as_ref().map(|it| format!("(thread {:.8}) ", it.id.to_string())));
+        notes.extend(self.via.as_ref().map(|it| format!("(via {it}) ")));
         let quote = quote.map(|it| it + " ").unwrap_or_default();
         let text = text.unwrap_or("(a kind of message that this node cannot show)");
         let file = self.file.as_ref().map(|it| {
@@ -193,21 +240,23 @@ impl Message {
 
 impl Aside {
     pub(super) fn edit(edit: RecordId, message: Message) -> Self {
-        let (said, Message { room, id, account, name, .. }) = (message.said(), message);
-        Self { room, of: Origin::Edit { edit, message: id }, account, name, said }
+        let (said, Message { room, channel, id, account, name, .. }) = (message.said(), message);
+        Self { room, channel, of: Origin::Edit { edit, message: id }, account, name, said }
     }
 
-    pub(super) fn reaction(id: RecordId, reacted: Reacted) -> Option<Self> {
+    pub(super) fn reaction(id: RecordId, channel: ChannelId, reacted: Reacted) -> Option<Self> {
         let Reacted { room, message, account, name, emoji, on, .. } = reacted;
         let said = Said { text: format!("/me reacted {emoji} to {message}"), ..Said::default() };
-        on.then_some(Self { room, of: Origin::Reaction(id), account, name, said })
+        on.then_some(Self { room, channel, of: Origin::Reaction(id), account, name, said })
     }
 }
 
 impl fmt::Display for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sender = handle(&self.name, &self.account);
-        write!(f, "{:.19}Z  {}  {sender}  {}", self.sent_at, self.id, self.plain())?;
+        let channel = (!self.channel.is_general()).then(|| format!("#{}  ", self.channel));
+        let channel = channel.unwrap_or_default();
+        write!(f, "{:.19}Z  {}  {channel}{sender}  {}", self.sent_at, self.id, self.plain())?;
         self.reactions.iter().try_for_each(|it| write!(f, "  [{} {}]", it.emoji, it.count))
     }
 }

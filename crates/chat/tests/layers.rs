@@ -7,7 +7,7 @@ mod check;
 const LAYERS: &[&[&str]] = &[
     &["host", "shares", "tables", "asker", "attempt", "names", "failure", "lines", "wrapping"],
     &["call", "answer"],
-    &["words", "reply", "attachment"],
+    &["words", "reply", "attachment", "channel_marks"],
     &["accounts", "messages", "notes", "uplink"],
     &["model", "damage"],
     &["view"],

@@ -35,6 +35,7 @@ const HARMLESS: &[&str] = &[
     "search",
     "updates",
     "members",
+    "reports",
     "push_key",
     "subscriptions",
     "devices",
@@ -75,9 +76,16 @@ impl Endpoint {
         serde_json::from_value(answer).map_err(Error::not_a_node).map_err(strange)
     }
 
-    /// Returns the new `user` and their `token`. A try that may have spent the link is retried.
+    /// Returns the new `user` and their `token`. The `code` may be a whole link, and if that leads to a room, they
+    /// join it. A try that may have spent the link is retried.
     pub async fn sign_up(&self, code: &str, name: &str) -> Result<Value, Error> {
-        let call = &json!({ "type": "sign_up", "code": code, "name": name });
+        let code = code.rsplit_once("signup=").map_or(code, |it| it.1);
+        let call = &match code.split_once("&join=") {
+            Some((code, join)) => {
+                json!({ "type": "sign_up", "code": code, "name": name, "join": join })
+            }
+            None => json!({ "type": "sign_up", "code": code, "name": name }),
+        };
         // It gets all tries the same token, so it is a secret. This hasher has its key from the system.
         let id = RandomState::new().hash_one(code);
         let (start, mut backoff, mut number) = (Instant::now(), Backoff::default(), 0);
@@ -153,6 +161,12 @@ impl Endpoint {
     pub async fn fetch_message(&self, room: &str, id: &str) -> Result<Value, Error> {
         let call = json!({ "type": "messages", "room": room, "around": id, "limit": 1 });
         Ok(self.insist(call, &AtomicUsize::new(0)).await?["messages"][0].clone())
+    }
+
+    /// Fetches the page of a room's messages `after` a position, from 0 on, and retries likewise.
+    pub async fn fetch_page(&self, room: &str, after: u64) -> Result<Value, Error> {
+        let call = json!({ "type": "messages", "room": room, "after": after, "limit": 500 });
+        self.insist(call, &AtomicUsize::new(0)).await
     }
 
     /// Fetches the file of a `message`, as a page has it. `progress` hears how many bytes have come.

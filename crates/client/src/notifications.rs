@@ -64,6 +64,12 @@ pub struct Subject {
     /// The name of the message's file.
     pub file: Option<String>,
     pub mentions_me: bool,
+    /// In a community, the name of the message's channel.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub channel: Option<String>,
+    /// Whom a bot or a bridge says that it speaks for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub via: Option<String>,
 }
 
 impl Endpoint {

@@ -223,6 +223,42 @@ async fn use_rooms(spec: &mut Spec, node: &Member, other: &Member) {
     ] {
         call(caller, name, fields).await;
     }
+    let made = json!({"name": "Guild", "description": "Seeds", "channels": ["seeds"]});
+    let guild = call(ada, "create_community", made).await["room"].take();
+    let with = |mut fields: Value| {
+        fields["room"] = guild.clone();
+        fields
+    };
+    let join = call(ada, "link", with(none())).await["link"].take();
+    let code = call(ada, "sign_up_link", json!({"join": join})).await["code"].take();
+    let user = call((node, ""), "sign_up", json!({"code": code, "name": "Cy", "join": join})).await;
+    let cy = (node, user["token"].as_str().unwrap());
+    call(cy, "join", json!({"link": join})).await;
+    let me = call(cy, "me", none()).await;
+    let (who, post) =
+        (&me["account"], with(json!({"text": "hi", "channel": "seeds", "via": "Zoe"})));
+    let message = call(cy, "send", post).await["id"].take();
+    let about = with(json!({"message": message}));
+    for (caller, name, fields) in [
+        (ada, "send", with(json!({"text": "hello", "thread": message}))),
+        (ada, "add_channel", with(json!({"name": "news", "announcements": true}))),
+        (ada, "set_channel", with(json!({"channel": "news", "name": "old", "closed": true}))),
+        (cy, "report", about.clone()),
+        (ada, "reports", with(none())),
+        (ada, "dismiss", about),
+        (ada, "set_rules", with(json!({"entry": "approval", "recent": "1h", "slow_mode": "5s"}))),
+        (ada, "messages", with(json!({"channel": "seeds"}))),
+        (ada, "time_out", with(json!({"who": who, "duration": "1h"}))),
+        (ada, "members", with(json!({"text": "cy", "waiting": true, "limit": 9}))),
+        (ada, "approve", with(json!({"who": [who]}))),
+        (cy, "me", none()),
+        (ada, "ban", with(json!({"who": [who]}))),
+        (ada, "updates", json!({"after": me["cursor"]})),
+    ] {
+        call(caller, name, fields).await;
+    }
+    let own = call(cy, "create", json!({"name": "Builds"})).await["room"].take();
+    let hook = call(cy, "add_hook", json!({"room": own, "name": "CI", "channel": "general"})).await;
     // Bob is in no room by now, so nothing is sent there. Any public key will do for a browser's.
     let mock = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/", mock.local_addr().unwrap());
@@ -235,6 +271,8 @@ async fn use_rooms(spec: &mut Spec, node: &Member, other: &Member) {
     call(bob, "remove_subscription", push).await;
     let export = call(bob, "export", none()).await;
     call((other, &other.token), "import", export).await;
+    let hook = request(node, "", Method::POST, hook["path"].as_str().unwrap());
+    spec.check(200, hook.body(r#"{"text": "built"}"#)).await;
 }
 
 #[tokio::test]

@@ -10,7 +10,8 @@ use crate::backup::{MAX_SUBJECTS, Subject, Version};
 use crate::inbox::{Invited, MAX_INVITATIONS};
 use crate::record::{Ids, decode, is_name};
 use crate::{
-    AccountId, Address, FormerNames, Kind, MAX_ROOMS, Network, Number, Position, RecordId, RoomId,
+    AccountId, Address, ChannelId, FormerNames, Kind, MAX_ROOMS, Network, Number, Position,
+    RecordId, RoomId,
 };
 
 const EXPORT: &str = "account1.";
@@ -22,6 +23,9 @@ pub const MAX_POSITION: u64 = 1 << 53;
 
 pub(crate) type Marks = BTreeMap<RoomId, Mark>;
 type Levels = BTreeMap<RoomId, Level>;
+
+/// So many bytes of a [level's key](level_key) are its room's.
+const ROOM_IN_KEY: usize = 12;
 
 /// An export names so many stays, beside that in which it was made.
 const MAX_STAYS: usize = 16;
@@ -241,6 +245,22 @@ impl Account {
             .unwrap_or(Level::default_for(self.rooms[&room].address.kind))
     }
 
+    /// That of a channel, which is its room's until one is chosen. A silent room silences all.
+    pub fn level_in(&self, room: RoomId, channel: ChannelId) -> Level {
+        let (whole, own) = (self.level(room), self.levels.get(&level_key(room, channel)));
+        own.copied().filter(|_| whole != Level::None).unwrap_or(whole)
+    }
+
+    /// Whether a level under this key is for one of its rooms.
+    pub(crate) fn needs_level(&self, key: RoomId) -> bool {
+        let [least, most] = [0, 255].map(|byte| {
+            let mut bound = key;
+            bound.0.0[ROOM_IN_KEY..].fill(byte);
+            bound
+        });
+        self.rooms.range(least..=most).next().is_some()
+    }
+
     /// How far it has read `room`. Until it has a mark there, all from before it joined counts as read.
     pub fn mark(&self, room: RoomId) -> Position {
         let joined = self.rooms.get(&room).map(|it| Position::at(it.at));
@@ -311,6 +331,14 @@ impl Account {
             None => Err("that is not a whole exported account; copy it again"),
         }
     }
+}
+
+/// A channel's level is filed like a room's, under an id that begins as its room's does. So it has its
+/// backup, and every release takes an export that has it.
+pub(crate) fn level_key(mut room: RoomId, channel: ChannelId) -> RoomId {
+    let end = room.0.0[ROOM_IN_KEY..].iter_mut();
+    end.zip((!channel.0).to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    room
 }
 
 fn is_loaded() -> bool {

@@ -1,5 +1,8 @@
 //! Why a request was refused.
 
+use crate::community::{MAX_CHANNELS, MAX_PEOPLE, MAX_REPORTS};
+use crate::label::MAX_CHANNEL_NAME;
+use crate::text::MAX_MENTIONS;
 use crate::{AccountId, MAX_DESCRIPTION, MAX_KEYS, MAX_MEMBERS, MAX_NAME, MAX_ROOMS, MAX_TEXT};
 
 /// `E` is the node's own reason for a publish or a read that failed.
@@ -25,7 +28,7 @@ pub enum Error<E> {
     Closed,
     #[error("that link is being closed, and may not have admitted you; retry, or ask for another")]
     Closing,
-    #[error("only a private room's links can be closed; ban people instead")]
+    #[error("a public room has one link for good; close it with set_rules")]
     PublicLink,
     #[error("no link is open, and the room cannot tell which were the last; remove those people")]
     LinksUnordered,
@@ -53,6 +56,38 @@ pub enum Error<E> {
     Full,
     #[error("an account has at most {MAX_ROOMS} rooms, and ignores as many people; drop some")]
     TooMany,
+    #[error("only a community has that: a public room with a channel or a rule")]
+    NoCommunity,
+    #[error("that room has no such channel")]
+    NoChannel,
+    #[error(
+        "a channel's name is 1 to {MAX_CHANNEL_NAME} lower-case letters or digits, with - or _ between"
+    )]
+    ChannelName,
+    #[error("another channel has that name")]
+    ChannelExists,
+    #[error("a community has at most {MAX_CHANNELS} channels; rename one")]
+    TooManyChannels,
+    #[error("slow mode is at most 1h, a timeout 28d, and the cap on mentions {MAX_MENTIONS}")]
+    Rule,
+    #[error("an account has levels for at most {MAX_ROOMS} rooms and channels; set the room's")]
+    TooManyLevels,
+    #[error("name 1 to {MAX_PEOPLE} accounts")]
+    People,
+    #[error("{MAX_REPORTS} of your reports are still open; wait for a moderator")]
+    TooManyReports,
+    #[error("that channel is closed")]
+    ChannelClosed,
+    #[error("only moderators write in that channel")]
+    Announcements,
+    #[error("a moderator must approve you before you can write here")]
+    Unapproved,
+    #[error("a moderator has timed you out, for another {0} s")]
+    TimedOut(u64),
+    #[error("this room is in slow mode; wait {0} s")]
+    SlowMode(u64),
+    #[error("a message here has at most {0} mentions")]
+    Mentions(u8),
     #[error("too many requests are waiting in this room; retry shortly")]
     Busy,
     #[error("the room could not be read in time, so that was not done; retry")]

@@ -10,6 +10,7 @@
 //! | `ids`, `places` | what names a record, and a place among a node's messages |
 //! | `address` | where a room is, and links to it |
 //! | `roster` | who holds which role, and which changes count |
+//! | [`community`], `label` | a public room's channels and rules, and where in it a post stands |
 //! | `keyring` | a private room's keys, and which one is safe to send under |
 //! | `room` | one room's records, and what they show |
 //! | [`text`] | the words of a message, whom it mentions, and emoji |
@@ -21,6 +22,7 @@
 mod account;
 mod address;
 mod backup;
+pub mod community;
 pub mod crypto;
 mod driver;
 mod error;
@@ -29,6 +31,7 @@ mod former_names;
 mod ids;
 mod inbox;
 mod keyring;
+mod label;
 mod network;
 pub mod packet;
 mod places;
@@ -40,13 +43,14 @@ pub mod text;
 pub use account::{Account, Joined, Level, MAX_POSITION, Mark, Stay};
 pub use address::{Address, Kind, Link};
 pub use driver::{
-    Action, Blocked, Done, Driver, Entered, Extent, FRESH, Output, Page, Request, Saved, SendKey,
-    Standing, Subject, Ticket, WATCH,
+    Action, Blocked, Done, Driver, Entered, Extent, FRESH, Founding, Order, Output, Page, Request,
+    Rules, Saved, SendKey, Standing, Subject, Ticket, WATCH,
 };
 pub use error::Error;
 pub use former_names::FormerNames;
 pub use ids::{AccountId, KeyId, RecordId, RoomId};
 pub use inbox::Invited;
+pub use label::{ChannelId, Label};
 pub use network::Network;
 pub use places::{Number, Position};
 pub use room::{Member, Message, Room, Scope};

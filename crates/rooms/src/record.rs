@@ -12,9 +12,10 @@ use membership::Credential;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::community::Deed;
 use crate::crypto::{self, Secret};
 use crate::file::File;
-use crate::{AccountId, Address, KeyId, MAX_DESCRIPTION, MAX_NAME, RecordId, RoomId};
+use crate::{AccountId, Address, KeyId, Label, MAX_DESCRIPTION, MAX_NAME, RecordId, RoomId};
 
 pub type Ids = BTreeSet<RecordId>;
 
@@ -132,6 +133,9 @@ pub enum Act {
     /// Its author has left while these grants of theirs did not hold. It changes no verdict, since all
     /// releases must agree on those. An `undo` heeds it.
     Waiver(Ids),
+    /// Releases before 0.5.0 take it for an unknown act, whatever follows. So the roster treats it as one, and
+    /// what cannot be read is `None`.
+    Community(#[serde(deserialize_with = "if_present")] Option<Deed>),
     #[serde(other)]
     Unknown,
 }
@@ -209,7 +213,7 @@ impl Body for Change {
 }
 
 /// A message, an edit or a reaction. Its time is that of the publish that carries it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Post {
     pub salt: [u8; 8],
     /// Its author's, so that it needs no other record to be shown.
@@ -217,6 +221,35 @@ pub struct Post {
     /// Its author's removals that it comes after.
     pub after: Ids,
     pub content: Content,
+    pub label: Label,
+}
+
+/// One without a label ends with its content.
+impl Serialize for Post {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { salt, name, after, content, label } = self;
+        let start = (salt, name, after, content);
+        match content {
+            _ if *label == Label::default() => start.serialize(to),
+            // Or the label would be read as what it answers.
+            Content::File { answers: None, .. } => (start, None::<()>, Some(label)).serialize(to),
+            _ => (start, Some(label)).serialize(to),
+        }
+    }
+}
+
+impl<'a> Deserialize<'a> for Post {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Fields(
+            ([u8; 8], String, Ids, Content),
+            #[serde(deserialize_with = "if_present")] Option<Label>,
+        );
+        let Fields((salt, name, after, content), label) = Fields::deserialize(from)?;
+        // Nothing says where an unknown content ends.
+        let label = label.filter(|_| content != Content::Unknown).unwrap_or_default();
+        Ok(Self { salt, name, after, content, label })
+    }
 }
 
 /// All of a [`Post`] that decides whether it stands, and what its retry must repeat.
@@ -435,6 +468,36 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_label_only_adds_to_a_posts_bytes_and_a_broken_one_spoils_nothing() {
+        let (id, author) = (RecordId(MessageId([2; 16])), AccountId(NodeId([3; 32])));
+        let file = Box::new(File { name: "a".into(), pieces: Vec::new(), preview: None });
+        let label =
+            Label { channel: crate::ChannelId(7), thread: Some(id), via: Some("bot".into()) };
+        for content in [
+            Content::Text("text".into()),
+            Content::Reply { to: id, author, text: "text".into() },
+            Content::File { file: file.clone(), text: "text".into(), answers: None },
+            Content::File { file, text: "text".into(), answers: Some((id, author)) },
+        ] {
+            // All that a post has in 0.4.0.
+            let released = ([0u8; 8], "ada".to_owned(), Ids::new(), content.clone());
+            let (salt, name, after) = ([0; 8], "ada".into(), Ids::new());
+            let plain =
+                Post { salt, name, after, content: content.clone(), label: Label::default() };
+            let (start, bytes) =
+                (codec::encode(&plain), codec::encode(&Post { label: label.clone(), ..plain }));
+            assert_eq!(start, codec::encode(&released));
+            assert!(bytes.starts_with(&start));
+            assert_eq!(decode(&bytes), Some(released));
+            assert_eq!(decode::<Post>(&bytes).unwrap().label, label);
+            for end in start.len()..bytes.len() {
+                let cut = decode::<Post>(&bytes[..end]).unwrap();
+                assert_eq!((&cut.content, cut.label), (&content, Label::default()));
+            }
+        }
+    }
+
     fn later(variant: u32) -> Signed<Later> {
         let body = Later(None, variant, Ids::new(), "a new field".into());
         Signed::sign(&Identity::from_seed([1; 32]), &ROOM, body)
@@ -448,6 +511,7 @@ mod tests {
             opened.body.act
         };
         assert!(matches!(open(later(5)), Act::Delete(_)));
+        assert!(matches!(open(later(11)), Act::Community(None)));
         assert!(matches!(open(later(99)), Act::Unknown));
     }
 

@@ -12,7 +12,7 @@ use crate::record::Content;
 /// The digits of an id that people type for it.
 pub const SHORT_ID: usize = 8;
 /// So many count of one message's mentions.
-const MAX_MENTIONS: usize = 50;
+pub const MAX_MENTIONS: usize = 50;
 /// So many characters count of one word.
 const MAX_WORD: usize = 40;
 
@@ -131,6 +131,17 @@ fn is_unspaced(char: char) -> bool {
 /// Whom a message with this `content` mentions while it has this `text`: by `@Ada`, `@Ada_Lovelace`,
 /// `@Ada-1f2e3d4c`, IRC's `Ada|1f2e3d4c`, or by replying.
 pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
+    let replied = content.answers().map(|(_, author)| author);
+    written(text, MAX_MENTIONS).into_iter().flatten().chain(replied.map(Mention::id)).collect()
+}
+
+/// How many it has written out, up to one more than count.
+pub fn count_mentions(text: &str) -> usize {
+    written(text, MAX_MENTIONS + 1).iter().filter(|it| !it.is_empty()).count()
+}
+
+/// The first so many, each with all that it may mean.
+fn written(text: &str, most: usize) -> Vec<Vec<Mention>> {
     let short_id = |text: &str| {
         let digits = text.split(|it| !is_xid_continue(it)).next()?;
         let is_id = digits.len() == SHORT_ID && digits.bytes().all(|it| it.is_ascii_hexdigit());
@@ -162,11 +173,15 @@ pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
         let names = ends.map(|(end, _)| &name[..end]).chain(owner).chain([name]);
         Some(names.filter_map(Mention::name).collect())
     });
-    let replied = content.answers().map(|(_, author)| author);
-    written.take(MAX_MENTIONS).flatten().chain(replied.map(Mention::id)).collect()
+    written.take(most).collect()
 }
 
 impl Mention {
+    /// `@room`. From a moderator of a community, it reaches all members.
+    pub fn everybody() -> Self {
+        Self::Name("room".into())
+    }
+
     /// Those that an account answers to: its id, its name, and the first part of that.
     pub fn of(account: AccountId, name: &str) -> BTreeSet<Self> {
         let first = name.split(|it| !is_in_name(it)).find_map(Self::name);

@@ -208,10 +208,15 @@ impl Users {
 
     /// Looks up a hash, so the time taken tells nothing about any token.
     pub fn find(&self, token: &str) -> Result<Arc<User>, Refusal> {
+        self.find_by(hash(token), self.pass.split(token))
+    }
+
+    /// The token's hash is `whole`. It may be a `shorter` one and the pass.
+    fn find_by(&self, whole: Id, shorter: Option<(&str, bool)>) -> Result<Arc<User>, Refusal> {
         // Read first: once there is no doubt, the table has followed the log.
         let Progress { doubt, is_admin_unset, .. } = *self.progress.borrow();
-        let (users, whole) = (self.by_token_hash.read(), hash(token));
-        let (id, has_pass) = match self.pass.split(token) {
+        let users = self.by_token_hash.read();
+        let (id, has_pass) = match shorter {
             Some((token, has_pass)) if !users.contains_key(&whole) => (hash(token), has_pass),
             _ => (whole, false),
         };
@@ -239,14 +244,22 @@ impl Users {
     /// The same, but it waits a while for the first whole read, which most starts have within a second.
     /// And a sibling may have made the token just now.
     pub async fn admit(&self, token: &str) -> Result<Arc<User>, Refusal> {
-        match self.find(token) {
+        self.admit_by(hash(token), self.pass.split(token)).await
+    }
+
+    async fn admit_by(
+        &self,
+        whole: Id,
+        shorter: Option<(&str, bool)>,
+    ) -> Result<Arc<User>, Refusal> {
+        match self.find_by(whole, shorter) {
             Err(refusal) if refusal.code == Code::Unavailable => _ = self.await_trust().await,
-            Err(_) if self.progress().has_siblings && !self.ended.read().contains(&hash(token)) => {
+            Err(_) if self.progress().has_siblings && !self.ended.read().contains(&whole) => {
                 self.await_news_for_a_stranger().await?
             }
             found => return found,
         }
-        self.find(token)
+        self.find_by(whole, shorter)
     }
 
     /// Whether this is the metrics token, which waits and is refused as the admin token would be.

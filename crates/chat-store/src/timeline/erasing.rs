@@ -108,6 +108,7 @@ impl Timeline {
             }
             Content::Reaction { .. } | Content::Unknown => return Ok(()),
         }
+        post.body.label.via.iter_mut().for_each(|it| *it = "-".into());
         let body = codec::encode(&post.body);
         let record = [&post.author.0.0[..], &checksum(post.id, &body), &body].concat();
         self.erasing.is_logged = true;

@@ -173,6 +173,37 @@ fn upgrade(mut timeline: Timeline, dir: &TempDir) -> Timeline {
 }
 
 #[test]
+fn labels_that_an_earlier_release_has_kept_without_reading_them_count_after_the_upgrade() {
+    let (mut timeline, dir) = open();
+    let plain = post(1, HOUR, Content::Text("plain".into()));
+    let (channel, root) = (rooms::ChannelId(7), plain.post.id);
+    let label = rooms::Label { channel, thread: Some(root), via: None };
+    let body = rooms::record::Post { label, ..plain.post.body.clone() };
+    let post = Signed::sign(&base::Identity::from_seed([1; 32]), &(ROOM, plain.origin), body);
+    for message in [Message { post, ..plain.clone() }, plain] {
+        timeline.keep(ROOM, message, true, true).unwrap();
+    }
+    timeline.commit().unwrap();
+    drop(timeline);
+    let sql = "DROP INDEX by_channel; DROP INDEX by_thread; DROP INDEX in_order;
+        ALTER TABLE posts DROP channel; ALTER TABLE posts DROP thread; PRAGMA user_version = 5;
+        CREATE INDEX in_order ON posts (room, position, author) WHERE shown = 1 AND target IS NULL";
+    Connection::open(dir.path().join(FILE)).unwrap().execute_batch(sql).unwrap();
+    let timeline = reopen(&dir).unwrap();
+    let parts = [
+        Part::Whole,
+        Part::Channel(Default::default()),
+        Part::Channel(channel),
+        Part::Thread(root),
+    ];
+    assert_eq!(
+        parts.map(|it| timeline.count_in(ROOM, it, Position::ZERO, &[], 9).unwrap()),
+        [2, 1, 1, 1]
+    );
+    assert!(timeline.has_threads(ROOM));
+}
+
+#[test]
 fn a_retracted_text_and_its_edits_leave_the_disk_and_any_other_hidden_one_can_come_back() {
     for is_upgrade in [false, true] {
         let (mut timeline, dir) = open();

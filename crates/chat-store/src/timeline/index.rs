@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use rooms::text::{self, Mention};
-use rooms::{AccountId, Position, RecordId, RoomId};
+use rooms::{AccountId, ChannelId, Position, RecordId, RoomId};
 
 use super::reading::place;
 use super::{COLUMNS, Kept, Timeline, integer, kept, number};
@@ -48,6 +48,8 @@ pub struct Query {
     pub author: Option<AccountId>,
     /// Any one will do, unless there are none.
     pub mentions: Aliases,
+    /// By itself it is no query.
+    pub channel: Option<ChannelId>,
 }
 
 impl Query {
@@ -191,6 +193,7 @@ impl Timeline {
         let sql = "SELECT position, author FROM words CROSS JOIN posts INDEXED BY in_order
             WHERE words MATCH ? AND words.rowid >= ? AND words.rowid < ?
                 AND room = ? AND position = words.rowid AND shown = 1 AND target IS NULL
+                AND ifnull(? = ifnull(channel, 0), 1)
             ORDER BY words.rowid DESC";
         let key = self.room(room).key;
         // Between two cuts the same aliases count.
@@ -198,7 +201,13 @@ impl Timeline {
         let cuts = cuts.filter(|it| positions.contains(it)).chain([positions.start]);
         let (mut end, mut goes_on) = (positions.end, true);
         for start in BTreeSet::from_iter(cuts).into_iter().rev() {
-            let values = (query.expression(key, start), integer(start), integer(end), key);
+            let values = (
+                query.expression(key, start),
+                integer(start),
+                integer(end),
+                key,
+                query.channel.map(|it| it.0),
+            );
             self.rows(room).scan(sql, values, |row| {
                 goes_on = place(row).map(|(at, author)| take(at, author))?;
                 Ok(goes_on)

@@ -14,7 +14,7 @@ use rooms::{AccountId, Position, RoomId};
 use rusqlite::ErrorCode;
 
 use super::index::{Phrase, word};
-use super::{Database, Direction, Query, Timeline};
+use super::{Database, Direction, Part, Query, Timeline};
 
 /// SQLite takes three steps for each page of the index, so these read at most 8 MB of it.
 const STEPS: i64 = 6000;
@@ -114,7 +114,10 @@ impl Reader {
             false
         };
         match loose.is_empty() {
-            true => timeline.walk(room, positions, Direction::Older, check)?,
+            true => {
+                let part = query.channel.map_or(Part::Whole, Part::Channel);
+                timeline.walk_in(room, part, positions, Direction::Older, check)?
+            }
             false => timeline.search(room, &loose, positions, check)?,
         }
         failure

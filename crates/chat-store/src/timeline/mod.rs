@@ -16,6 +16,7 @@ mod dropping;
 mod erasing;
 mod expiry;
 mod index;
+mod labels;
 mod lookup;
 mod marks;
 mod reading;
@@ -38,6 +39,7 @@ use rusqlite::Row;
 
 pub use amendments::Outlived;
 pub use index::{ALWAYS, Aliases, Query};
+pub use labels::Part;
 pub use lookup::{Lookup, Places};
 pub use reading::Direction;
 pub use rows::Damaged;
@@ -63,7 +65,7 @@ const SCHEMA: &str = "
         sent_at INTEGER NOT NULL, published INTEGER NOT NULL, shown INTEGER NOT NULL,
         number INTEGER, position INTEGER, late INTEGER NOT NULL DEFAULT 0,
         target BLOB, emoji TEXT, version INTEGER, stands INTEGER NOT NULL DEFAULT 0,
-        record BLOB NOT NULL
+        record BLOB NOT NULL, channel INTEGER, thread BLOB
     );
     CREATE UNIQUE INDEX IF NOT EXISTS by_id ON posts (room, id);
     CREATE UNIQUE INDEX IF NOT EXISTS by_position ON posts (position);
@@ -71,7 +73,8 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_number ON posts (room, number);
     CREATE INDEX IF NOT EXISTS by_author ON posts (room, author);
     CREATE INDEX IF NOT EXISTS by_origin ON posts (room, origin);
-    CREATE INDEX IF NOT EXISTS in_order ON posts (room, position, author) WHERE shown = 1 AND target IS NULL;
+    CREATE INDEX IF NOT EXISTS in_order ON posts (room, position, author, channel)
+        WHERE shown = 1 AND target IS NULL;
     CREATE INDEX IF NOT EXISTS unplaced ON posts (room, sent_at, id)
         WHERE position IS NULL AND shown = 1 AND target IS NULL;
     CREATE INDEX IF NOT EXISTS displaced ON posts (room, position) WHERE position > sent_at;
@@ -182,6 +185,8 @@ pub struct Timeline {
     pub outliving: BTreeSet<RoomId>,
     /// Those with messages whose words the index lacks.
     pub unindexed: BTreeSet<RoomId>,
+    /// The keys of those that may have threads.
+    threaded: BTreeSet<i64>,
     indexing: index::Progress,
     erasing: erasing::Progress,
     /// The keys of rooms that were [forgotten](Self::forget), and still have rows.
@@ -241,6 +246,7 @@ impl Timeline {
             let path = path.display();
             tracing::warn!("{path} cannot shrink until a start finds room for two more copies");
         }
+        let threaded = labels::prepare(&database)?;
         take_back_wild_positions(&database)?;
         // A file that has runs and no such row began its numbers at the time.
         let sql = "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), ?
@@ -285,6 +291,7 @@ impl Timeline {
             first,
             born: Number(born),
             has_nameless_room,
+            threaded,
             seed,
             ..Self::over(database, clock)
         };
@@ -326,6 +333,7 @@ impl Timeline {
             unplaced: BTreeSet::new(),
             outliving: BTreeSet::new(),
             unindexed: BTreeSet::new(),
+            threaded: BTreeSet::new(),
             indexing: index::Progress::default(),
             erasing: erasing::Progress::new(),
             forgotten: BTreeSet::new(),

@@ -22,8 +22,13 @@ pub(super) fn open() -> (Timeline, tempfile::TempDir) {
 
 pub(super) fn post(author: u8, age: Duration, content: Content) -> Message {
     let (key, origin) = (Identity::from_seed([author; 32]), NodeId([1; 32]));
-    let post =
-        Post { salt: fastrand::u64(..).to_le_bytes(), name: "x".into(), after: [].into(), content };
+    let post = Post {
+        salt: fastrand::u64(..).to_le_bytes(),
+        name: "x".into(),
+        after: [].into(),
+        content,
+        label: Default::default(),
+    };
     let sent_at = clock::wall_clock() - age;
     Message { post: Signed::sign(&key, &(ROOM, origin), post), origin, sent_at, published: sent_at }
 }

@@ -49,17 +49,19 @@ impl Timeline {
         let position =
             (!room.has_history).then(|| self.place_in_history(id, *sent_at)).transpose()?;
         let amendment = post.body.content.amendment();
+        let (channel, thread) = super::labels::columns(&post.body.label);
         let row = self.database.insert(
             "INSERT INTO posts
-                (room, id, author, origin, sent_at, shown, position, target, emoji, version, record, published)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (room, id, author, origin, sent_at, shown, position, target, emoji, version, record, published,
+                    channel, thread)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 key.0, key.1, post.author.0.0, origin.0, integer(sent_at.0), is_shown,
                 position.map(integer),
                 amendment.map(|it| it.message.0.0),
                 amendment.and_then(|it| it.emoji),
                 amendment.map(|it| integer(it.version)),
-                &post.bytes[..], integer(published.0),
+                &post.bytes[..], integer(published.0), channel, thread,
             ),
         )?;
         let is_message = amendment.is_none();
@@ -213,6 +215,7 @@ impl Timeline {
         if let Some(amendment) = post.body.content.amendment() {
             return self.amend(kept.room, post.author, amendment);
         }
+        self.note_thread(kept);
         if kept.position.is_none() {
             self.unplaced.insert(kept.room);
             return Ok(false);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
 use client::Refusal;
+use rooms::crypto::Secret;
 use rooms::{AccountId, Action, Done, Error, Request, RoomId};
 use serde_json::{Value, json};
 
@@ -19,7 +20,7 @@ use crate::view::View;
 
 /// What waits while a room is busy.
 pub enum Held {
-    Call(Errand),
+    Call(Box<Errand>),
     /// The driver's.
     Answer(u64, Result<Done, Error<Refusal>>),
 }
@@ -36,6 +37,8 @@ pub struct Pending {
     /// It has joined, and waits for a read of what the room had by then.
     has_joined: bool,
     asked: Asked,
+    /// Of the community that it makes.
+    founder: Option<Secret>,
     reply: Reply,
 }
 
@@ -72,7 +75,8 @@ impl Engine {
                 if has_waited || rooms.is_empty() {
                     return self.attempt(asker, call, reply, None);
                 }
-                self.held.push((rooms, Held::Call(Errand { user: Some(asker.user), call, reply })));
+                let errand = Errand { user: Some(asker.user), call, reply };
+                self.held.push((rooms, Held::Call(errand.into())));
                 Ok(())
             }
             Ok(Break(value)) => self.answer(reply, Ok(value)),
@@ -157,9 +161,10 @@ impl Engine {
             number: self.model.messages.timeline.number(),
         };
         let has_joined = false;
+        let founder = if let Request::Found(it) = &request { Some(it.founder) } else { None };
         self.request(
             request,
-            Pending { asker, call, room, awaits, read, has_joined, asked, reply },
+            Pending { asker, call, room, awaits, read, has_joined, asked, founder, reply },
         );
         Ok(())
     }
@@ -237,7 +242,7 @@ impl Engine {
             self.unread.begin_entry(account, room, read);
             return Ok(());
         }
-        let Pending { asker, call, reply, .. } = pending;
+        let Pending { asker, call, founder, reply, .. } = pending;
         let result = done.map_err(Failure::from).and_then(|done| {
             Ok(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
@@ -254,6 +259,10 @@ impl Engine {
                     self.unread.correct_marks(&mut self.model, room, placed)?;
                     json!(self.view(&asker).posted(room, id)?)
                 }
+                (Done::Joined(room), ..) if let Some(founder) = founder => {
+                    super::community::founded(&self.model, room, founder)
+                }
+                (Done::Channel(id), ..) => json!({ "channel": id }),
                 (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
                 _ => json!({}),
@@ -280,7 +289,7 @@ impl Engine {
     pub(super) fn release(&mut self, room: RoomId) -> anyhow::Result<()> {
         let free = self.held.extract_if(.., |(rooms, _)| rooms.remove(&room) && rooms.is_empty());
         Vec::from_iter(free).into_iter().try_for_each(|(_, held)| match held {
-            Held::Call(errand) => self.dispatch(errand, true),
+            Held::Call(errand) => self.dispatch(*errand, true),
             Held::Answer(number, done) => self.conclude(number, done),
         })
     }
@@ -293,7 +302,7 @@ fn awaited_reviews(view: View, call: &Call) -> BTreeSet<RoomId> {
         Call::Me {} | Call::Updates { .. } | Call::LiveUpdates { .. } => None,
         Call::Search(search) => search.room.as_ref(),
         Call::Messages(query) => Some(&query.room),
-        Call::MarkRead { room, .. } => Some(room),
+        Call::MarkRead { room, .. } | Call::Reports { room } => Some(room),
         _ => return BTreeSet::new(),
     };
     let is_shown = |room: &RoomId| {

@@ -9,6 +9,7 @@
 //! | `dispatch`, `steps` | a call's way through the engine, and the part that it goes to |
 //! | `outputs` | the part that each of the driver's outputs goes to |
 
+mod community;
 mod dispatch;
 mod outputs;
 mod steps;

@@ -69,7 +69,7 @@ impl Engine {
             Output::Expire { room, before, except } => {
                 model.messages.timeline.expire(room, before, &except)?
             }
-            Output::Forget(room) => model.messages.timeline.forget(room)?,
+            Output::Forget(room) => model.messages.forget(room)?,
             Output::RoomChanged(room) => {
                 model.messages.note_room_change(room);
                 let accounts = Vec::from_iter(model.driver.joined(room));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use client::{Code, Refusal, invalid};
 use rooms::record::{About, Content};
 use rooms::{Account, AccountId, Action, Kind, Request};
+
 use serde_json::{Value, json};
 use users::{Device, User};
 
@@ -15,10 +16,11 @@ use crate::answer;
 use crate::asker::Asker;
 use crate::call::{Call, send_key};
 use crate::failure::Failure;
+use crate::names::room_link;
 use crate::search::Plan;
 use crate::unread::Counts;
 use crate::updates::Start;
-use crate::view::View;
+use crate::view::{Placing, View};
 
 const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -65,7 +67,8 @@ impl Engine {
             self.model.accounts.check_admin(&user)?;
         }
         let account = self.model.accounts.account_of(&mut self.model.driver, &user)?;
-        if self.model.host.blocked().accounts.contains(&account) && !matches!(call, Call::Export {})
+        if self.model.host.blocked().accounts.contains(&account)
+            && !matches!(call, Call::Export { .. })
         {
             return Err(Refusal::new(
                 Code::Forbidden,
@@ -85,11 +88,14 @@ impl Engine {
             Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
                 return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
             }
-            Call::SignUpLink { uses, expires_in } => {
+            Call::SignUpLink { uses, expires_in, join } => {
+                let join = join.as_deref().map(room_link).transpose()?;
+                let join = join.map(|it| format!("&join={it}")).unwrap_or_default();
                 let (admin, expires) =
                     (user.expect("it is the admin"), now + expires_in.unwrap_or(SIGN_UP_LIFE));
                 let code = self.model.host.users().add_link(admin, uses.unwrap_or(1), expires)?;
-                return Ok(Some(json!({ "code": code, "expires_at": answer::time(expires) })));
+                let (link, expires) = (format!("#signup={}{join}", code.0), answer::time(expires));
+                return Ok(Some(json!({ "code": code, "link": link, "expires_at": expires })));
             }
             Call::CloseSignUps {} => self.model.host.users().close_links(),
             Call::Recover { user } => {
@@ -113,14 +119,15 @@ impl Engine {
         // One who was removed must not learn which messages the node has had since.
         let open = |name: &str| Ok::<_, Failure>(view.driver.room(me, view.find_room(name)?)?.id);
         let invitation = |name: &str| view.find_invitation(name);
+        let label = |room: &str, fields: [&Option<String>; 4]| {
+            let [channel, thread, reply_to, via] = fields.map(Option::as_deref);
+            view.label(view.find_room(room)?, Placing { channel, thread, reply_to, via })
+        };
         match call {
             Call::Me {} => {
-                return answer(
-                    self.timed(
-                        asker,
-                        |view, counts| Ok(view.me(|room| counts.count(view, room))?),
-                    )?,
-                );
+                return answer(self.timed(asker, |view, counts| {
+                    Ok(view.me(|room| counts.by_channel(view, room))?)
+                })?);
             }
             Call::Updates { after: Some(_), resume: Some(_), .. } => {
                 return Err(invalid("give after or resume, not both").into());
@@ -143,22 +150,33 @@ impl Engine {
                     Some((&login, unfinished))
                 )?));
             }
-            Call::Members { room, after } => {
-                return answer(json!(view.members(view.find_room(&room)?, after)?));
+            Call::Members { room, after, text, waiting, limit } => {
+                let (room, is_search) = (view.find_room(&room)?, waiting || text.is_some());
+                let list = |view: View, _: &mut _| view.members(room, after, text, waiting, limit);
+                return answer(match is_search {
+                    true => self.timed(asker, list)?,
+                    false => json!(list(view, &mut self.unread.counts)?),
+                });
             }
             Call::Messages(query) if query.partial => {
                 let room = view.find_room(&query.room)?;
                 return answer(self.timed(asker, |view, _| view.page(room, &query))?);
             }
             Call::Search(search) => return Ok(Step::Search(self.searches.plan(view, &search)?)),
-            Call::MarkRead { room, message } => {
+            Call::MarkRead { room, message, channel } => {
                 let room = view.find_room(&room)?;
-                let mark = view.account().mark(room);
+                let channel = channel.map(|it| view.find_channel(room, &it)).transpose()?;
+                let mark = channel.map_or(view.account().mark(room), |it| view.mark(room, it));
                 let is_pressing = self
                     .notifier
                     .may_be_due_elsewhere(view, room, || self.unread.counts.count(view, room))?;
-                let unread =
-                    self.unread.mark_read(&mut self.model, asker, room, message.as_deref())?;
+                let unread = self.unread.mark_read(
+                    &mut self.model,
+                    asker,
+                    room,
+                    channel,
+                    message.as_deref(),
+                )?;
                 if unread.read > mark {
                     self.model.notes.tell_mark(me, room, is_pressing);
                 }
@@ -174,7 +192,10 @@ impl Engine {
                 return answer(self.notifier.subscribe(&mut self.model, asker, target)?);
             }
             Call::Subscriptions {} => return answer(json!(self.notifier.subscriptions(view))),
-            Call::Export {} => {
+            Call::Export { room: Some(_) } => {
+                return Err(invalid("only the command line writes a room's messages").into());
+            }
+            Call::Export { room: None } => {
                 return answer(
                     json!({ "account": self.model.accounts.export(view.driver, view.timeline, view.account()) }),
                 );
@@ -193,11 +214,21 @@ impl Engine {
                     About { name, description: description.unwrap_or_default(), open: false };
                 return Ok(Step::Ask(Request::Create(kind.unwrap_or(Kind::Private), about)));
             }
-            Call::Join { link } => {
-                // The chat page puts its own address in front.
-                let link = link.rsplit('=').next().unwrap_or_default();
-                return Ok(Step::Ask(Request::Join(link.parse().map_err(invalid)?)));
+            Call::CreateCommunity { .. }
+            | Call::AddChannel { .. }
+            | Call::SetChannel { .. }
+            | Call::SetRules { .. }
+            | Call::Approve { .. }
+            | Call::TimeOut { .. }
+            | Call::Report { .. }
+            | Call::Reports { .. }
+            | Call::Dismiss { .. } => return super::community::step(&self.model, view, call),
+            Call::AddHook { room, channel, .. } => {
+                let room = open(&room)?;
+                let channel = channel.map(|it| view.find_channel(room, &it)).transpose()?;
+                return answer(json!((room, channel.unwrap_or_default())));
             }
+            Call::Join { link } => return Ok(Step::Ask(Request::Join(room_link(&link)?))),
             Call::Accept { invitation: name } => {
                 return Ok(Step::Ask(Request::Accept(invitation(&name)?)));
             }
@@ -206,23 +237,29 @@ impl Engine {
             }
 
             Call::Messages(query) => {
+                // A room that has yet to be read is waited for.
+                if let Ok(room) = open(&query.room) {
+                    view.find_part(room, query.channel.as_deref(), query.thread.as_deref())?;
+                }
                 if let Some(name) = query.middle() {
                     view.find_visible(open(&query.room)?, name)?;
                 }
                 return in_room(&query.room, Action::CatchUp);
             }
-            Call::Send { room, text, key, failovers, reply_to } => {
+            Call::Send { room, text, key, failovers, reply_to, channel, thread, via } => {
                 let key = send_key(key, failovers)?;
+                let label = label(&room, [&channel, &thread, &reply_to, &via])?;
                 let content = match reply_to {
                     Some(to) => view.reply(open(&room)?, &to, text)?,
                     None => Content::Text(text),
                 };
-                return in_room(&room, Action::Send { content, key });
+                return in_room(&room, Action::Send { content, label, key });
             }
             Call::Upload { room, .. } => return in_room(&room, Action::Typing),
             Call::SendFile(it) => {
                 let answers = it.reply_to.as_ref().map(|to| view.answered(open(&it.room)?, to));
-                return in_room(&it.room, it.action(answers.transpose()?)?);
+                let label = label(&it.room, [&it.channel, &it.thread, &it.reply_to, &it.via])?;
+                return in_room(&it.room, it.action(answers.transpose()?, label)?);
             }
             Call::Download { room, message, .. } | Call::Preview { room, message } => {
                 view.find_visible(open(&room)?, &message)?;
@@ -255,6 +292,9 @@ impl Engine {
             Call::Remove { room, who, ban, purge, undo } => {
                 return to(&room, &who, &|who| Action::Remove { who, ban, purge, undo });
             }
+            Call::Ban { room, who } => {
+                return in_room(&room, Action::Ban(view.find_accounts(&who)?));
+            }
             Call::Unban { room, who } => return to(&room, &who, &Action::Unban),
             Call::Purge { room, who } => return to(&room, &who, &Action::Purge),
 
@@ -276,7 +316,12 @@ impl Engine {
                 self.model.driver.ignore(me, whom, false)?
             }
             Call::Import { account, keep } => return answer(self.import(asker, &account, keep)?),
-            Call::Notify { room, level } => {
+            Call::Notify { room, level, channel: Some(channel) } => {
+                let room = view.find_room(&room)?;
+                let channel = view.find_channel(room, &channel)?;
+                self.model.driver.set_level_in(me, room, channel, level)?
+            }
+            Call::Notify { room, level, channel: None } => {
                 let room = view.find_room(&room)?;
                 self.notifier.set_level(&mut self.model, asker, room, level)?
             }

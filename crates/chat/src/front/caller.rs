@@ -65,7 +65,8 @@ impl Caller {
                 let none = || self.ask(call(after));
                 if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
             }
-            Call::SignUp { code, name } => chat.sign_up(code, name, attempt).await,
+            Call::SignUp { code, name, join } => chat.sign_up(code, name, join, attempt).await,
+            Call::AddHook { ref name, .. } => self.add_hook(name.clone(), call).await,
             Call::Upload { room, size, data, name } => {
                 name.iter().try_for_each(|it| check_name(it))?;
                 detached(self.upload(room, size, data)).await

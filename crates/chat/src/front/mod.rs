@@ -2,6 +2,7 @@
 
 mod caller;
 mod files;
+mod hooks;
 mod locals;
 mod thread;
 mod uploads;
@@ -30,6 +31,9 @@ use window::Window;
 
 /// A sign-up needs no token, so only this many are worked on at once.
 const MAX_SIGN_UPS: usize = 4;
+
+/// The token must be given, whatever becomes of the join that follows a sign-up.
+const JOIN_WITHIN: std::time::Duration = std::time::Duration::from_secs(5);
 
 pub struct Chat {
     pub service: Arc<Service>,
@@ -92,9 +96,18 @@ impl Chat {
         self: &Arc<Self>,
         code: String,
         name: String,
+        join: Option<String>,
         attempt: Option<Attempt>,
     ) -> Result<Value, Refusal> {
-        detached(self.clone().enrol(code, name, attempt)).await
+        join.as_deref().map(names::room_link).transpose()?;
+        let mut answer = detached(self.clone().enrol(code, name, attempt)).await?;
+        if let Some(link) = join {
+            let user = self.service.authenticate(answer["token"].as_str().unwrap_or_default());
+            let join = async { self.run_errand(Some(user?), Call::Join { link }, None).await };
+            let joined = tokio::time::timeout(JOIN_WITHIN, join).await.ok().and_then(Result::ok);
+            answer["room"] = joined.unwrap_or_default()["room"].take();
+        }
+        Ok(answer)
     }
 
     async fn enrol(
@@ -119,8 +132,12 @@ impl Chat {
         }
         // It may have links of an earlier release to put in the log.
         if self.engine.lock().is_some() {
-            self.run_errand(None, Call::SignUp { code: code.clone(), name: name.clone() }, None)
-                .await?;
+            self.run_errand(
+                None,
+                Call::SignUp { code: code.clone(), name: name.clone(), join: None },
+                None,
+            )
+            .await?;
         }
         let token = attempt.map_or_else(Token::generate, |Attempt { call, .. }| {
             let call = base::codec::encode(&(&code, &name, call));

@@ -71,8 +71,11 @@ impl Notifier {
                 let heard = view.rooms().filter(|it| account.level(*it) != Level::None);
                 Some(Request::RefreshNews(heard.collect()))
             }
-            Call::Notify { room, level } if self.subscribers.contains_key(&view.asker.account) => {
-                let room = view.find_room(room).ok().filter(|it| *level > account.level(*it))?;
+            Call::Notify { room, level, channel }
+                if self.subscribers.contains_key(&view.asker.account) =>
+            {
+                let is_louder = |it: &_| channel.is_some() || *level > account.level(*it);
+                let room = view.find_room(room).ok().filter(is_louder)?;
                 let is_out = matches!(
                     view.driver.room(view.asker.account, room),
                     Err(rooms::Error::NotMember)

@@ -183,6 +183,8 @@ impl Notifier {
             text: None,
             file: None,
             mentions_me: false,
+            channel: None,
+            via: None,
         };
         Some(Notification {
             r#type: "invitation".into(),
@@ -193,11 +195,12 @@ impl Notifier {
 
     fn notification(&self, view: View, kept: &Kept) -> Result<Option<Notification>> {
         let (account, author) = (view.account(), kept.message.post.author);
+        let channel = view.channel_of(kept);
         let subscriber = &self.subscribers[&view.asker.account];
         let floor = subscriber.floors.get(&kept.room);
         let is_unread = view.messages.stays_shown(view.driver, kept)
             && kept.is_placed()
-            && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
+            && floor.is_some_and(|it| kept.position > Some(view.mark(kept.room, channel).max(*it)))
             && author != view.asker.account
             && !account.ignored.contains(&author);
         // The note by which a sibling has told of it would be forgotten.
@@ -207,9 +210,10 @@ impl Notifier {
             return Ok(None);
         }
         let message = view.message(kept)?;
-        let wants_all = account.level(kept.room) == Level::All
-            && kept.position > subscriber.plain_floors.get(&kept.room).copied();
-        if !message.mentions_me && !wants_all {
+        let level = account.level_in(kept.room, channel);
+        let wants_all =
+            level == Level::All && kept.position > subscriber.plain_floors.get(&kept.room).copied();
+        if message.folded.is_some() || level == Level::None || !message.mentions_me && !wants_all {
             return Ok(None);
         }
         let room = view.summary(kept.room, Unread::default());
@@ -223,6 +227,11 @@ impl Notifier {
             text: message.text,
             file: message.file.map(|it| it.name),
             mentions_me: message.mentions_me,
+            channel: view
+                .community(kept.room)
+                .and_then(|it| it.1.channel(channel))
+                .map(|it| it.name.into()),
+            via: message.via,
         };
         Ok(Some(Notification { r#type: "message".into(), timestamp: message.sent_at, data }))
     }

@@ -74,6 +74,8 @@ impl Notifier {
         }
         Ok(match view.account().level(room) {
             Level::None => false,
+            // A channel may have a louder level.
+            Level::Mentions if view.driver.is_community(room) => count()?.unread > 0,
             Level::Mentions => count()?.mentions > 0,
             Level::All => count()?.unread > 0,
         })

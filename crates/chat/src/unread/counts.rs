@@ -6,11 +6,15 @@ use anyhow::Result;
 use chat_store::timeline::Query;
 use rooms::{AccountId, Number, Position, RoomId};
 
-use crate::answer::{MAX_UNREAD, Unread};
+use super::channels::Tallies;
+use crate::answer::{MAX_UNREAD, RoomUnread, Unread};
 use crate::view::View;
 
 #[derive(Default)]
-pub struct Counts(HashMap<AccountId, HashMap<RoomId, Tally>>);
+pub struct Counts {
+    rooms: HashMap<AccountId, HashMap<RoomId, Tally>>,
+    communities: HashMap<AccountId, HashMap<RoomId, Tallies>>,
+}
 
 /// The last count, which the next goes on from while the room only grows.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +29,29 @@ struct Tally {
 
 impl Counts {
     pub fn count(&mut self, view: View, id: RoomId) -> Result<Unread> {
+        self.by_channel(view, id).map(|it| it.counts)
+    }
+
+    /// A community's counts are the sums of its channels'.
+    pub fn by_channel(&mut self, view: View, id: RoomId) -> Result<RoomUnread> {
+        let Some((room, _)) = view.community(id) else {
+            return Ok(RoomUnread {
+                room: id,
+                counts: self.count_whole(view, id)?,
+                channels: Vec::new(),
+            });
+        };
+        let tallies =
+            self.communities.entry(view.asker.account).or_default().entry(id).or_default();
+        let channels = tallies.count(view, room)?;
+        let sum =
+            |of: fn(Unread) -> u32| MAX_UNREAD.min(channels.iter().map(|it| of(it.counts)).sum());
+        let (unread, mentions) = (sum(|it| it.unread), sum(|it| it.mentions));
+        let counts = Unread { read: view.account().mark(id), unread, mentions };
+        Ok(RoomUnread { room: id, counts, channels })
+    }
+
+    fn count_whole(&mut self, view: View, id: RoomId) -> Result<Unread> {
         let (me, account, room) = (view.asker.account, view.account(), view.timeline.room(id));
         let none = Unread { read: account.mark(id), ..Unread::default() };
         if view.driver.room(me, id).is_err() {
@@ -53,7 +80,11 @@ impl Counts {
 
     /// The timeline's number at which the mark last moved.
     pub fn marked(&self, account: AccountId, room: RoomId) -> Number {
-        self.0.get(&account).and_then(|it| it.get(&room)).map(|it| it.marked).unwrap_or_default()
+        self.rooms
+            .get(&account)
+            .and_then(|it| it.get(&room))
+            .map(|it| it.marked)
+            .unwrap_or_default()
     }
 
     pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: Number) {
@@ -62,10 +93,11 @@ impl Counts {
 
     /// The account has changed, and may ignore other people or have other names.
     pub fn forget(&mut self, account: AccountId) {
-        self.0.remove(&account);
+        self.rooms.remove(&account);
+        self.communities.remove(&account);
     }
 
     fn tally(&mut self, account: AccountId, room: RoomId) -> &mut Tally {
-        self.0.entry(account).or_default().entry(room).or_default()
+        self.rooms.entry(account).or_default().entry(room).or_default()
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chat_store::timeline::Direction;
-use rooms::{AccountId, Error, Mark, Position, RoomId};
+use rooms::{AccountId, ChannelId, Error, Mark, Position, RoomId};
 
 use super::Unread;
 use crate::answer;
@@ -16,12 +16,13 @@ use crate::view::View;
 const MARKS_A_ROUND: usize = 64;
 
 impl Unread {
-    /// Without a `message`, all that the node has counts as read.
+    /// Without a `message`, all that the node has counts as read. The counts are those of the `channel`, if one is given.
     pub fn mark_read(
         &mut self,
         model: &mut Model,
         asker: &Asker,
         room: RoomId,
+        channel: Option<ChannelId>,
         message: Option<&str>,
     ) -> Result<answer::Unread, Failure> {
         model.driver.room(asker.account, room)?;
@@ -31,6 +32,21 @@ impl Unread {
             }
             None => model.messages.timeline.room(room).end,
         };
+        if let Some(channel) = channel.filter(|_| model.driver.is_community(room)) {
+            if self.mark_channel(model, asker.account, room, channel, position)? {
+                model.messages.timeline.must_sync = true;
+                if model.notes.has_siblings() {
+                    let mark = model.messages.timeline.mark(room, position, asker.account)?;
+                    model.notes.tell_channel_mark(asker.account, room, channel, mark);
+                }
+            }
+            let all = self.counts.by_channel(View::new(model, asker), room)?.channels;
+            return Ok(all
+                .into_iter()
+                .find(|it| it.id == channel)
+                .map(|it| it.counts)
+                .unwrap_or_default());
+        }
         if position > View::new(model, asker).account().mark(room) {
             self.set_mark(model, asker.account, room, position)?;
             model.messages.timeline.must_sync = true;
@@ -41,13 +57,13 @@ impl Unread {
     /// Moves marks as far as siblings have, once their rooms have been read here.
     pub fn follow_siblings(&mut self, model: &mut Model) -> Result<()> {
         let Model { driver, messages, notes, .. } = &mut *model;
-        let is_due = |&(account, room): &(AccountId, RoomId), _: &mut _| {
+        let is_due = |&(account, room, _): &(AccountId, RoomId, _), _: &mut _| {
             driver.account(account).is_none_or(|it| match it.rooms.contains_key(&room) {
                 true => messages.has_read(driver, room) && !driver.is_catching_up(room),
                 false => !it.is_catching_up,
             })
         };
-        for ((account, room), mark) in
+        for ((account, room, channel), mark) in
             Vec::from_iter(notes.marks.extract_if(.., is_due).take(MARKS_A_ROUND))
         {
             let Some(own) = model.driver.account(account).filter(|it| it.rooms.contains_key(&room))
@@ -55,14 +71,16 @@ impl Unread {
                 continue;
             };
             let position = model.messages.timeline.locate(room, &mark, account)?;
-            if position > own.mark(room) {
+            if let Some(channel) = channel {
+                self.mark_channel(model, account, room, channel, position)?;
+            } else if position > own.mark(room) {
                 self.set_mark(model, account, room, position)?;
             }
         }
         Ok(())
     }
 
-    fn set_mark(
+    pub(super) fn set_mark(
         &mut self,
         model: &mut Model,
         account: AccountId,

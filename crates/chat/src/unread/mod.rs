@@ -1,6 +1,7 @@
 //! What each account has yet to read.
 
 mod arrivals;
+mod channels;
 mod counts;
 mod marks;
 

@@ -12,8 +12,8 @@ use super::View;
 use crate::failure::Failure;
 use crate::names::{digits, find, link, linked_message};
 
-fn missing(room: RoomId) -> Failure {
-    let refusal = Refusal::new(Code::NotFound, Error::<Refusal>::NoMessage.to_string());
+pub(super) fn missing(room: RoomId, what: Error<Refusal>) -> Failure {
+    let refusal = Refusal::new(Code::NotFound, what.to_string());
     after_read(Request::In(room, Action::Refresh), refusal)
 }
 
@@ -42,13 +42,14 @@ impl View<'_> {
     /// A message that the room shows, or has shown.
     pub fn find_placed(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
         let post = self.timeline.post(room, self.find_message(room, name)?)?;
-        post.filter(Kept::is_placed).ok_or_else(|| missing(room))
+        post.filter(Kept::is_placed).ok_or_else(|| missing(room, Error::NoMessage))
     }
 
     /// What came before a post lies below the start of this, and what came after it from the end on.
     pub fn find_position(&self, room: RoomId, name: &str) -> Result<Range<Position>, Failure> {
         let post = self.timeline.post(room, self.find_message(room, name)?)?;
-        let Kept { message, position, number, .. } = post.ok_or_else(|| missing(room))?;
+        let Kept { message, position, number, .. } =
+            post.ok_or_else(|| missing(room, Error::NoMessage))?;
         if message.post.body.content.amendment().is_none() {
             // One that was deleted before it came has no position, and would have stood at its time.
             let position = position.unwrap_or(Position::at(message.sent_at));
@@ -61,7 +62,8 @@ impl View<'_> {
 
     /// One that the account's pages have.
     pub fn find_visible(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
-        self.visible(room, self.find_message(room, name)?)?.ok_or_else(|| missing(room))
+        self.visible(room, self.find_message(room, name)?)?
+            .ok_or_else(|| missing(room, Error::NoMessage))
     }
 
     /// A piece of a message's file, or with no `index` its preview.

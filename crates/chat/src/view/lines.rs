@@ -3,7 +3,7 @@
 use anyhow::Result;
 use chat_store::timeline::Kept;
 use rooms::Position;
-use rooms::record::Content;
+use rooms::record::{Content, Post};
 
 use super::View;
 use crate::lines::{LineId, Origin, Unfinished};
@@ -57,7 +57,9 @@ impl View<'_> {
 
     /// A line has the text that its message had when it was shown, whichever record it is of.
     fn most_lines(&self, kept: &Kept) -> Result<usize> {
-        let is_plain = matches!(kept.message.post.body.content, Content::Text(_));
+        let Post { content, label, .. } = &kept.message.post.body;
+        let is_plain =
+            matches!(content, Content::Text(_)) && label.thread.is_none() && label.via.is_none();
         let length = |it: &Kept| Some(most_lines(it.message.post.body.content.text()?, is_plain));
         let (mut most, mut edits) = (length(kept).unwrap_or(MOST_LINES), 0);
         self.timeline.walk_amendments(kept, 0, |it| {

@@ -1,7 +1,7 @@
 //! A message as one account is shown it: with its latest text, what it answers, and its reactions.
 
 use anyhow::Result;
-use chat_store::timeline::Kept;
+use chat_store::timeline::{Kept, Part};
 use rooms::{Position, RecordId, RoomId, text};
 use sessions::MESSAGE_OVERHEAD;
 
@@ -25,11 +25,8 @@ impl View<'_> {
     pub fn message(&self, kept: &Kept) -> Result<Message> {
         let (rooms::Message { post, origin, sent_at, .. }, room) = (&kept.message, kept.room);
         let (text, edited) = self.timeline.text(kept)?;
-        let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
-        let is_called = || {
-            let (aliases, at) = (self.aliases(), kept.position.unwrap_or(Position::at(*sent_at)));
-            mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
-        };
+        let (words, label) = (text.as_deref().unwrap_or_default(), &post.body.label);
+        let folded = self.fold(kept, words)?;
         self.host.note_shown(room, *sent_at);
         Ok(Message {
             id: post.id,
@@ -40,13 +37,44 @@ impl View<'_> {
             sent_at: answer::time(*sent_at),
             position: kept.position.unwrap_or_default(),
             late: kept.is_late,
-            mentions_me: !mentions.is_empty() && post.author != self.asker.account && is_called(),
+            mentions_me: folded.is_none() && self.is_called(kept, words),
             reply_to: post.body.content.answers().map(|it| self.quote(room, it.0)).transpose()?,
             reactions: self.reactions(room, post.id)?,
             file: post.body.content.file().map(Into::into),
+            channel: self.channel_of(kept),
+            thread: label.thread.map(|it| self.quote(room, it)).transpose()?,
+            replies: self.replies(room, post.id)?,
+            via: label.via.clone(),
+            folded,
             text,
             edited,
         })
+    }
+
+    /// The same as its `mentions_me`.
+    pub fn is_mentioned_in(&self, kept: &Kept) -> Result<bool> {
+        let text = self.timeline.text(kept)?.0.unwrap_or_default();
+        Ok(self.is_called(kept, &text) && self.fold(kept, &text)?.is_none())
+    }
+
+    fn is_called(&self, kept: &Kept, text: &str) -> bool {
+        let rooms::Message { post, sent_at, .. } = &kept.message;
+        let mentions = text::mentions(&post.body.content, text);
+        if mentions.is_empty() || post.author == self.asker.account {
+            return false;
+        }
+        let (aliases, at) = (self.aliases(), kept.position.unwrap_or(Position::at(*sent_at)));
+        mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
+            || mentions.contains(&text::Mention::everybody())
+                && self.community(kept.room).is_some_and(|it| it.0.is_by_moderator(post))
+    }
+
+    fn replies(&self, room: RoomId, id: RecordId) -> Result<u32> {
+        if !self.timeline.has_threads(room) {
+            return Ok(0);
+        }
+        let ignored = Vec::from_iter(self.account().ignored.iter().copied());
+        self.timeline.count_in(room, Part::Thread(id), Position::ZERO, &ignored, answer::MAX_UNREAD)
     }
 
     /// The message, if the account's pages have it.

@@ -5,8 +5,10 @@
 //! | `finding` | what a call names |
 //! | `message`, `pages`, `lines` | a message, a page of them, and the lines of a deleted one |
 //! | `queries` | the account, its rooms and their members |
+//! | `community` | channels, threads, rules and reports |
 //! | `posting` | what a message, an edit or a reaction publishes |
 
+mod community;
 mod finding;
 mod lines;
 mod message;
@@ -17,6 +19,7 @@ mod queries;
 use chat_store::timeline::{Aliases, Timeline};
 use rooms::{Account, RoomId};
 
+pub use community::Placing;
 pub use message::{MAX_BYTES, size};
 pub use pages::page_limit;
 

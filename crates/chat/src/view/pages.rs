@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use chat_store::timeline::{Direction, Kept, Places};
+use chat_store::timeline::{Direction, Kept, Part, Places};
 use client::{Refusal, invalid};
 use rooms::{Error, Position, RoomId};
 
@@ -20,11 +20,12 @@ impl View<'_> {
         self.driver.room(self.asker.account, room)?;
         let limit = page_limit(query.limit)?;
         let around = query.middle();
+        let part = self.find_part(room, query.channel.as_deref(), query.thread.as_deref())?;
         // The page has so many from before this position, and the rest from it on.
         let (split, older) = match (query.before, query.after, around, query.unread) {
             (before, None, None, false) => (before.unwrap_or(Position::MAX), limit),
             (None, Some(after), None, false) => (after + 1, 0),
-            (None, None, None, true) => (self.first_unread(room)?, 0),
+            (None, None, None, true) => (self.first_unread(room, part)?, 0),
             (None, None, Some(name), false) => {
                 (self.find_visible(room, name)?.position.ok_or(Error::NoMessage)?, limit / 2)
             }
@@ -32,9 +33,9 @@ impl View<'_> {
         };
         let bytes = if around.is_some() { MAX_BYTES / 4 } else { MAX_BYTES };
         let (mut messages, has_older) =
-            self.stretch(room, Position::ZERO..split, Direction::Older, older, bytes)?;
+            self.stretch(room, part, Position::ZERO..split, Direction::Older, older, bytes)?;
         let (later, has_newer) =
-            self.stretch(room, split..Position::MAX, Direction::Newer, limit - older, bytes)?;
+            self.stretch(room, part, split..Position::MAX, Direction::Newer, limit - older, bytes)?;
         messages.reverse();
         messages.extend(later);
         Ok(Page {
@@ -45,14 +46,21 @@ impl View<'_> {
     }
 
     /// Its position, or one past the room's end.
-    fn first_unread(&self, room: RoomId) -> anyhow::Result<Position> {
+    fn first_unread(&self, room: RoomId, part: Part) -> anyhow::Result<Position> {
         let (account, mut first) = (self.account(), self.timeline.room(room).end + 1);
-        let rest = account.mark(room) + 1..Position::MAX;
-        self.timeline.walk(room, rest, Direction::Newer, |position, author| {
-            let is_unread = author != self.asker.account && !account.ignored.contains(&author);
-            first = if is_unread { position } else { first };
-            !is_unread
-        })?;
+        let read =
+            if let Part::Channel(id) = part { self.mark(room, id) } else { account.mark(room) };
+        self.timeline.walk_in(
+            room,
+            part,
+            read + 1..Position::MAX,
+            Direction::Newer,
+            |position, author| {
+                let is_unread = author != self.asker.account && !account.ignored.contains(&author);
+                first = if is_unread { position } else { first };
+                !is_unread
+            },
+        )?;
         Ok(first)
     }
 
@@ -60,13 +68,14 @@ impl View<'_> {
     fn stretch(
         &self,
         room: RoomId,
+        part: Part,
         positions: Range<Position>,
         direction: Direction,
         limit: usize,
         bytes: usize,
     ) -> Result<(Vec<Message>, bool), Failure> {
         let (ignored, mut found) = (&self.account().ignored, Vec::new());
-        self.timeline.walk(room, positions, direction, |position, author| {
+        self.timeline.walk_in(room, part, positions, direction, |position, author| {
             found.extend((!ignored.contains(&author)).then_some((position, room)));
             found.len() <= limit
         })?;

@@ -21,7 +21,7 @@ impl View<'_> {
 
     pub fn edit(&self, room: RoomId, name: &str, text: String) -> Result<Action, Failure> {
         let (message, version) = self.next_version(room, name, None)?;
-        Ok(Action::Send { content: Content::Edit { message, version, text }, key: None })
+        Ok(Action::send(Content::Edit { message, version, text }, None))
     }
 
     pub fn react(
@@ -35,7 +35,7 @@ impl View<'_> {
             .ok_or_else(|| invalid("a reaction is one emoji, or a name such as heart"))?;
         let (message, version) = self.next_version(room, name, Some(emoji))?;
         let content = Content::Reaction { message, version, emoji: emoji.into(), is_on };
-        Ok(Action::Send { content, key: None })
+        Ok(Action::send(content, None))
     }
 
     /// The time puts it above a try that failed, and may yet be stored.

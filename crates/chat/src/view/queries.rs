@@ -5,7 +5,7 @@ use rooms::record::Role;
 use rooms::{RoomId, Standing, text};
 
 use super::View;
-use crate::answer::{self, Invitation, Me, Members, Person, Unread};
+use crate::answer::{self, Invitation, Me, Members, Person, RoomUnread, Unread};
 use crate::failure::Failure;
 
 const MAX_PEOPLE: usize = 1000;
@@ -16,9 +16,13 @@ const UNNOTICED: std::time::Duration = std::time::Duration::from_secs(120);
 impl View<'_> {
     pub fn me(
         &self,
-        mut count: impl FnMut(RoomId) -> anyhow::Result<Unread>,
+        mut count: impl FnMut(RoomId) -> anyhow::Result<RoomUnread>,
     ) -> anyhow::Result<Me> {
-        let summary = |room| anyhow::Ok(self.summary(room, count(room)?));
+        let summary = |room| {
+            let RoomUnread { counts, channels, .. } = count(room)?;
+            let community = self.describe_community(room, &channels)?;
+            anyhow::Ok(answer::Room { community, ..self.summary(room, counts) })
+        };
         let rooms = self.rooms().map(summary).collect::<Result<_, _>>()?;
         let (account, device) = (self.account(), self.asker.user.device.as_ref());
         let sees_all = self.asker.sees_all();
@@ -82,6 +86,7 @@ impl View<'_> {
             },
             notify: Some(account.level(id)),
             counts,
+            community: None,
         }
     }
 
@@ -93,7 +98,19 @@ impl View<'_> {
         interruption.or_else(flood).or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
     }
 
-    pub fn members(&self, room: RoomId, after: Option<String>) -> Result<Members, Failure> {
+    /// With a `text`, only those who have that in their names or at the start of their ids.
+    pub fn members(
+        &self,
+        room: RoomId,
+        after: Option<String>,
+        text: Option<String>,
+        only_waiting: bool,
+        limit: Option<usize>,
+    ) -> Result<Members, Failure> {
+        let limit = Some(limit.unwrap_or(MAX_PEOPLE)).filter(|it| (1..=MAX_PEOPLE).contains(it));
+        let limit =
+            limit.ok_or_else(|| invalid(format!("limit must be from 1 to {MAX_PEOPLE}")))?;
+        let (text, now) = (text.map(|it| it.to_lowercase()), self.clock().wall());
         let room = self.driver.room(self.asker.account, room)?;
         let after = after.map(|it| it.parse()).transpose().map_err(invalid)?;
         let person = |account| match room.member(account) {
@@ -102,18 +119,31 @@ impl View<'_> {
                 mention: member.name.as_ref().map(|name| text::mention(account, name)),
                 name: member.name,
                 role: Some(member.role),
+                waiting: room.awaits_approval(account),
+                timed_out_until: room.timeout(account, now).map(answer::time),
             }),
             None if room.is_banned(account) => Some(Person {
                 account,
                 name: room.name_of(account).map(Into::into),
                 mention: None,
                 role: None,
+                waiting: false,
+                timed_out_until: None,
             }),
             None => None,
         };
         let least = after.unwrap_or(rooms::AccountId(base::NodeId([0; 32])));
-        let mut all = room.people_from(least).filter(|it| Some(*it) > after).filter_map(person);
-        let members: Vec<_> = all.by_ref().take(MAX_PEOPLE).collect();
+        let has_text = |account: &rooms::AccountId, text: &str| {
+            room.name_of(*account).is_some_and(|it| it.to_lowercase().contains(text))
+                || text.len() >= text::SHORT_ID && account.to_string().starts_with(text)
+        };
+        let is_wanted = |account: &_| {
+            Some(*account) > after
+                && text.as_ref().is_none_or(|it| has_text(account, it))
+                && (!only_waiting || room.awaits_approval(*account) && !room.is_banned(*account))
+        };
+        let mut all = room.people_from(least).filter(is_wanted).filter_map(person);
+        let members: Vec<_> = all.by_ref().take(limit).collect();
         let next = all.next().and(members.last()).map(|last| last.account);
         Ok(Members { members, links: room.links().count(), next })
     }

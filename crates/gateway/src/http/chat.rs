@@ -51,12 +51,13 @@ pub async fn sign_up(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>> {
-    let Call::SignUp { code, name } = read_call(&uri, body, MAX_SIGN_UP).await? else {
+    let Call::SignUp { code, name, join } = read_call(&uri, body, MAX_SIGN_UP).await? else {
         unreachable!("the path names the call")
     };
     let attempt = attempt(&headers)?;
     // A client that leaves must not leave half a user.
-    let task = tokio::spawn(async move { chat.sign_up(code.trim().into(), name, attempt).await });
+    let task =
+        tokio::spawn(async move { chat.sign_up(code.trim().into(), name, join, attempt).await });
     Ok(Json(task.await.expect("the task is not cancelled while its runtime runs")?))
 }
 

@@ -10,6 +10,7 @@ mod extract;
 mod fit;
 mod framing;
 mod head;
+mod hooks;
 mod messages;
 mod metrics;
 mod pages;
@@ -63,6 +64,7 @@ pub fn router(chat: Arc<Chat>) -> Router {
         .route("/v1/chat", get(chat::upgrade))
         .route("/v1/chat/sign_up", post(chat::sign_up))
         .route("/v1/chat/{call}", post(chat::call))
+        .route("/v1/hooks/{secret}", post(hooks::post))
         .route("/v1/health", get(admin::health))
         .route("/v1/status", get(admin::status))
         .route("/v1/peers", get(admin::peers))

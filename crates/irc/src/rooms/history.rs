@@ -11,6 +11,7 @@ use rooms::{Position, RoomId};
 use serde_json::{Value, json};
 use users::Lease;
 
+use super::seat::Place;
 use super::task::{NO_ROOM, Outcome, Task, fail};
 use crate::channels::MARK_USAGE;
 use crate::history::{MAX_MESSAGES, USAGE};
@@ -35,8 +36,9 @@ struct Window {
 }
 
 /// Asks for what the node has: the latest, unless `fields` say otherwise.
-pub fn page(room: RoomId, limit: usize, fields: &[(&str, Value)]) -> Call {
+pub fn page((room, channel): Place, limit: usize, fields: &[(&str, Value)]) -> Call {
     let mut call = json!({ "type": "messages", "room": room, "limit": limit, "partial": true });
+    call["channel"] = json!(channel);
     fields.iter().for_each(|(name, value)| call[name] = value.clone());
     serde_json::from_value(call).expect("a page has these fields")
 }
@@ -51,10 +53,11 @@ impl Task {
             return Ok(());
         };
         if let Some(time) = time {
-            let last = page(id, 1, &[("before", json!(time.0 + MILLISECOND))]);
+            let last = page((id, self.channel), 1, &[("before", json!(time.0 + MILLISECOND))]);
             if let Some(last) = self.ask::<Page>(last).await?.messages.pop() {
                 let (room, message) = (id.to_string(), Some(last.id.to_string()));
-                read = self.ask::<Unread>(Call::MarkRead { room, message }).await?.read;
+                let channel = Some(self.channel.to_string());
+                read = self.ask::<Unread>(Call::MarkRead { room, message, channel }).await?.read;
             }
         }
         self.update(move |seat, out| {
@@ -72,8 +75,9 @@ impl Task {
         let found = self.find(id, &way, params).await.map_err(refused)?;
         let found = found.ok_or_else(|| fail("INVALID_PARAMS", &[&way, USAGE]))?;
         self.batch = Some("chathistory");
+        let place = (id, self.channel);
         self.then(move |rooms, out| {
-            let Some(seat) = rooms.seats.get_mut(&id) else { return };
+            let Some(seat) = rooms.seats.get_mut(&place) else { return };
             seat.is_advised = false;
             for (message, counts) in found.messages {
                 let post = seat.post(&rooms.reader.caller, &message, out);
@@ -153,7 +157,7 @@ impl Task {
 
     /// Has the node read what it may lack.
     pub async fn read_to_end(&self, room: RoomId) -> Result<(), Refusal> {
-        self.call(page(room, 1, &[("partial", json!(false))])).await.map(drop)
+        self.call(page((room, self.channel), 1, &[("partial", json!(false))])).await.map(drop)
     }
 
     async fn place(&self, room: RoomId, line: &str) -> Result<Range<Position>, Refusal> {
@@ -176,7 +180,7 @@ impl Task {
         while next.is_some() {
             let from = (if forwards { "after" } else { "before" }, json!(next));
             let size = if count < limit { limit - count + 1 } else { MAX_MESSAGES };
-            let page: Page = self.ask(page(room, size, &[from])).await?;
+            let page: Page = self.ask(page((room, self.channel), size, &[from])).await?;
             found.memory.push(self.reader.caller.lease(COPIES * base::codec::encoded_len(&page))?);
             let Page { mut messages, older, newer } = page;
             next = if forwards { newer } else { older };

@@ -100,9 +100,9 @@ impl Task {
 
     pub async fn count_members(&mut self) -> Result<(), Refusal> {
         let listed = self.list_unfollowed(|_, _| false).await?;
-        self.then(|rooms, _| {
-            for (room, listing) in listed {
-                rooms.seats.entry(room).and_modify(|seat| seat.count = listing.count);
+        self.then(move |rooms, _| {
+            for seat in rooms.seats.values_mut() {
+                seat.count = listed.get(&seat.room.id).map_or(seat.count, |it| it.count);
             }
         });
         Ok(())

@@ -30,7 +30,7 @@ use chat::answer::Invitation;
 use chat::{Caller, find};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rooms::{Position, RecordId, RoomId};
+use rooms::{ChannelId, Position, RecordId, RoomId};
 use users::Lease;
 
 use super::input::Command;
@@ -38,11 +38,13 @@ use super::numeric;
 use super::output::{Label, Output};
 use news::{News, Reader};
 use refused::Refused;
-use seat::Seat;
+use seat::{Place, Seat};
 use task::Task;
 
 pub const SERVICE: &str = "RoomServ";
 pub const PREFIX: char = '&';
+/// In the name of a community's channel, it follows that of the room.
+const PART: char = '/';
 /// The pause after updates were refused.
 const REST: Duration = Duration::from_secs(2);
 const MAX_TOLD: usize = 1024;
@@ -52,7 +54,7 @@ pub struct Rooms {
     reader: Reader,
     /// At the login, as far as the node knew.
     had_account: bool,
-    seats: BTreeMap<RoomId, Seat>,
+    seats: BTreeMap<Place, Seat>,
     /// That of the seats.
     memory: Option<Lease>,
     /// Those that the client has been told of.
@@ -126,12 +128,17 @@ impl Rooms {
 
     pub fn has(&self, channel: &str) -> bool {
         self.by_id(channel).is_some()
+            || self
+                .seats
+                .values()
+                .any(|it| it.is_channel() && it.name.eq_ignore_ascii_case(channel))
     }
 
     /// The room whose id a `channel` ends in. A client may know it by an older name.
     fn by_id(&self, channel: &str) -> Option<&Seat> {
-        let id = find("room", channel.strip_prefix(PREFIX)?, self.seats.keys()).ok()?;
-        self.seats.get(id).filter(|it| it.is_channel())
+        let name = channel.strip_prefix(PREFIX).filter(|it| !it.contains(PART))?;
+        let id = find("room", name, self.seats.keys().map(|it| it.0)).ok()?;
+        self.seats.get(&(id, ChannelId::GENERAL)).filter(|it| it.is_channel())
     }
 
     /// The direct room with the account whose id a `nick` ends in. That may have another name by now.

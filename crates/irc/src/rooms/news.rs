@@ -1,6 +1,6 @@
 //! What has happened in a user's rooms, and the lines that tell a client of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use users::Lease;
 
 use super::history::page;
 use super::people::Source;
-use super::seat::{self, Listing, Seat};
+use super::seat::{self, Listing, Place, Seat};
 use super::{Event, MAX_TOLD, PREFIX, Rooms, SERVICE, tell};
 use crate::Post;
 use crate::caps::Cap;
@@ -37,8 +37,8 @@ pub struct Reader {
     cursor: Option<Number>,
     unfinished: Option<Unfinished>,
     login: Arc<Login>,
-    /// The rooms that the client is in, with whether their members are followed.
-    known: Arc<BTreeMap<RoomId, bool>>,
+    /// Where the client is, with whether the members are followed.
+    known: Arc<BTreeMap<Place, bool>>,
 }
 
 pub struct News {
@@ -47,7 +47,7 @@ pub struct News {
     /// Of the rooms that are new or have changed, as far as the node could tell.
     members: BTreeMap<RoomId, Listing>,
     /// The last messages of those that are new.
-    ends: BTreeMap<RoomId, Page>,
+    ends: BTreeMap<Place, Page>,
     /// That of `me`, and of each list and page.
     memory: Vec<Lease>,
 }
@@ -103,11 +103,15 @@ impl Reader {
         let mut memory = vec![caller.remember(me.rooms.iter().map(seat::size).sum())?];
         // The repeats could be a month's.
         if cursor.is_none() || updates.rebuilt && updates.more {
-            let (rebuilt, rooms) = (updates.rebuilt, known.keys().copied().collect());
+            let (rebuilt, rooms) = (
+                updates.rebuilt,
+                known.keys().filter(|it| it.1.is_general()).map(|it| it.0).collect(),
+            );
             updates = Updates { cursor: me.cursor, rebuilt, rooms, ..Updates::default() };
         }
-        for Room { id, peer, .. } in me.rooms.iter().filter(|it| it.role.is_some()) {
-            let is_followed = known.get(id);
+        for room @ Room { id, peer, .. } in me.rooms.iter().filter(|it| it.role.is_some()) {
+            let is_followed = known.get(&(*id, Default::default()));
+            let places = Vec::from_iter(seat::seats(room.clone()).iter().map(Seat::place));
             if peer.is_none()
                 && is_followed.is_none_or(|it| *it && updates.rooms.contains(id))
                 && let Ok(list) = seat::list(caller, *id, here, |_, _| true).await
@@ -115,12 +119,12 @@ impl Reader {
                 memory.push(caller.remember(seat::MEMBER_BYTES * list.people.len())?);
                 members.insert(*id, list);
             }
-            if is_followed.is_none() {
+            for place in places.into_iter().filter(|it| !known.contains_key(it)) {
                 // Updates need not bring what was written to the user before they accepted.
                 let limit = if peer.is_some() && cursor.is_some() { MAX_MESSAGES } else { 1 };
-                if let Ok(end) = caller.ask::<Page>(page(*id, limit, &[])).await {
+                if let Ok(end) = caller.ask::<Page>(page(place, limit, &[])).await {
                     memory.push(caller.remember(base::codec::encoded_len(&end))?);
-                    ends.insert(*id, end);
+                    ends.insert(place, end);
                 }
             }
         }
@@ -156,10 +160,10 @@ impl Rooms {
         if let Some(me) = news.me.take() {
             self.refused.account = Some(me.account);
             self.tell_of_hold_up(&me, out);
-            self.leave_all_but(&me.rooms, out);
-            for room in me.rooms.into_iter().filter(|it| it.role.is_some()) {
-                self.follow(room, &news, out);
-            }
+            let open = me.rooms.iter().filter(|it| it.role.is_some());
+            let seats = Vec::from_iter(open.cloned().flat_map(seat::seats));
+            self.leave_all_but(&me.rooms, &seats.iter().map(Seat::place).collect(), out);
+            seats.into_iter().for_each(|seat| self.follow(seat, &news, out));
             self.tell_of_invitations(me.invitations, out);
             self.memory = news.memory.pop();
             self.memory
@@ -169,7 +173,7 @@ impl Rooms {
                 Arc::new(self.seats.iter().map(|it| (*it.0, !it.1.is_large)).collect());
         }
         if self.reader.cursor.is_none() {
-            let rooms = self.seats.keys().copied().collect();
+            let rooms = self.seats.keys().map(|it| it.0).collect();
             self.reader.login = Arc::new(Login { at: self.reader.login.at, rooms });
         }
         self.reader.pass(&news);
@@ -179,7 +183,12 @@ impl Rooms {
         tell(news.updates.rebuilt.then_some(REBUILT), out);
         self.tell_of_messages(&news.updates, out);
         for it in news.updates.unread {
-            self.seats.entry(it.room).and_modify(|seat| seat.follow_mark(it.counts.read, out));
+            let whole = it.channels.is_empty().then_some((Default::default(), it.counts));
+            for (channel, counts) in it.channels.iter().map(|it| (it.id, it.counts)).chain(whole) {
+                self.seats
+                    .entry((it.room, channel))
+                    .and_modify(|seat| seat.follow_mark(counts.read, out));
+            }
         }
     }
 
@@ -206,7 +215,7 @@ impl Rooms {
             self.seats.entry(*room).and_modify(|seat| seat.advise(out));
         }
         for message in &updates.messages {
-            let Some(seat) = self.seats.get_mut(&message.room) else { continue };
+            let Some(seat) = self.seats.get_mut(&(message.room, message.channel)) else { continue };
             let is_repeat = updates.rebuilt && message.position <= seat.latest;
             seat.latest = seat.latest.max(message.position);
             let is_old = message.position <= seat.shown;
@@ -222,8 +231,8 @@ impl Rooms {
             }
         }
         // Each has the time of the room's last message, so that history from there skips nothing.
-        for Aside { room, of, account, name, said } in &updates.asides {
-            let Some(seat) = self.seats.get_mut(room) else { continue };
+        for Aside { room, channel, of, account, name, said } in &updates.asides {
+            let Some(seat) = self.seats.get_mut(&(*room, *channel)) else { continue };
             if seat.shown == Position::ZERO {
                 seat.borrowed.get_or_insert(seat.latest);
             }
@@ -235,10 +244,10 @@ impl Rooms {
 
     fn tell_of_deletions(&mut self, updates: &Updates, out: &mut Output) {
         let mut counts = BTreeMap::<_, usize>::new();
-        for Deleted { room, id, later_lines } in &updates.deleted {
+        for Deleted { room, id, channel, later_lines } in &updates.deleted {
             let is_finished = updates.unfinished.is_none_or(|it| it.message != *id);
             let first = (is_finished && !self.deletions.remove(*id)).then(|| id.to_string());
-            let Some(seat) = self.seats.get(room) else { continue };
+            let Some(seat) = self.seats.get(&(*room, *channel)) else { continue };
             let can_redact = out.caps.has(Cap::Redaction);
             if !can_redact && is_finished {
                 *counts.entry(&seat.name).or_default() += 1;
@@ -269,10 +278,13 @@ impl Rooms {
         }
     }
 
-    fn leave_all_but(&mut self, rooms: &[Room], out: &mut Output) {
-        self.seats.retain(|id, seat| {
+    fn leave_all_but(&mut self, rooms: &[Room], open: &BTreeSet<Place>, out: &mut Output) {
+        self.seats.retain(|place @ (id, _), seat| {
             match rooms.iter().find(|room| room.id == *id && !room.left) {
-                Some(room) if room.role.is_some() => return true,
+                Some(_) if open.contains(place) => return true,
+                Some(room) if room.role.is_some() => {
+                    out.relay("PART", &[&seat.name, "The channel is closed"])
+                }
                 _ if !seat.is_channel() => _ = self.closed.insert(*id, seat.latest),
                 None => out.relay("PART", &[&seat.name]),
                 Some(room) => {
@@ -288,10 +300,11 @@ impl Rooms {
     }
 
     /// Puts the client in a room, or tells it what has changed there.
-    fn follow(&mut self, room: Room, news: &News, out: &mut Output) {
-        let caller = &self.reader.caller;
-        let people = news.members.get(&room.id).cloned();
-        if let Some(seat) = self.seats.get_mut(&room.id) {
+    fn follow(&mut self, mut seat: Seat, news: &News, out: &mut Output) {
+        let (caller, place) = (&self.reader.caller, seat.place());
+        let people = news.members.get(&place.0).cloned();
+        if let Some(known) = self.seats.get_mut(&place) {
+            let (room, seat) = (seat.room, known);
             people.into_iter().for_each(|it| seat.follow_people(it, out));
             if room.description != seat.room.description {
                 out.send("TOPIC", &[&seat.name, &room.description]);
@@ -301,11 +314,10 @@ impl Rooms {
             seat.follow_peer(caller, &out.node);
             return;
         }
-        let short = seat::channel(&room.name, room.id);
-        let is_taken = self.seats.values().any(|it| it.name == short);
-        let channel = if is_taken { format!("{PREFIX}room-{}", room.id) } else { short };
-        let end = news.ends.get(&room.id).map_or(&[][..], |it| &it.messages);
-        let mut seat = Seat::new(room, channel);
+        if self.seats.values().any(|it| it.name == seat.name) {
+            seat.name = seat.unique_name();
+        }
+        let end = news.ends.get(&place).map_or(&[][..], |it| &it.messages);
         seat.follow_peer(caller, &out.node);
         seat.latest = end.last().map_or(Position::ZERO, |it| it.position);
         if seat.is_channel() {
@@ -320,7 +332,9 @@ impl Rooms {
                             || seat.room.counts.unread > 0)
                 }
             };
-            if has_missed {
+            // A message can come before its channel.
+            let is_added = self.reader.known.contains_key(&(place.0, Default::default()));
+            if has_missed || is_added && end.last().is_some_and(|it| !news.brings(it.id)) {
                 seat.advise(out);
             } else if self.reader.cursor.is_none() && seat.room.counts.mentions > 0 {
                 let (name, count, advice) =
@@ -360,7 +374,7 @@ impl Rooms {
                 );
             }
         }
-        self.seats.insert(seat.room.id, seat);
+        self.seats.insert(place, seat);
     }
 
     fn tell_of_invitations(&mut self, all: Vec<Invitation>, out: &mut Output) {

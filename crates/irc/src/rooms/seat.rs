@@ -7,11 +7,11 @@ use chat::answer::{Members, Message, Person, Room};
 use chat::lines::Origin;
 use chat::{Call, Caller, handle};
 use rooms::record::Role;
-use rooms::{AccountId, Kind, Position, RoomId};
+use rooms::{AccountId, ChannelId, Kind, Position, RoomId};
 
 use super::people::Source;
 use super::refused::Refused;
-use super::{PREFIX, tell};
+use super::{PART, PREFIX, tell};
 use crate::caps::Cap;
 use crate::channels::seen_though_refused;
 use crate::history::MAX_MESSAGES;
@@ -27,8 +27,13 @@ pub const MEMBER_BYTES: usize = 192;
 /// The bytes of names that fit in any line.
 const NAMES_A_LINE: usize = 380;
 
+/// A community has a seat for each open channel. Any other room has only the general one.
+pub type Place = (RoomId, ChannelId);
+
 pub struct Seat {
+    /// With the counts of its channel.
     pub room: Room,
+    pub channel: ChannelId,
     /// Its channel, which keeps its name while the client is in it. For a direct room, the other's nick.
     pub name: String,
     /// `None` if they are not followed, or not yet known.
@@ -45,6 +50,8 @@ pub struct Seat {
     pub borrowed: Option<Position>,
     /// Since its last live line and its last query, the client has been told that the history has more.
     pub is_advised: bool,
+    /// Likewise, that messages are folded.
+    pub knows_of_folds: bool,
 }
 
 pub type People = BTreeMap<AccountId, Member>;
@@ -86,7 +93,14 @@ pub async fn list(
 ) -> Result<Listing, Refusal> {
     let (mut listing, mut after) = (Listing::default(), None);
     loop {
-        let part: Members = caller.ask(Call::Members { room: room.to_string(), after }).await?;
+        let call = Call::Members {
+            room: room.to_string(),
+            after,
+            text: None,
+            waiting: false,
+            limit: None,
+        };
+        let part: Members = caller.ask(call).await?;
         for (account, member) in people(caller, &part.members, here) {
             listing.count += usize::from(member.role.is_some());
             match is_wanted(account, &member) {
@@ -132,6 +146,35 @@ pub fn channel(name: &str, id: RoomId) -> String {
     format!("{PREFIX}{}", handle(name, &id)).to_ascii_lowercase()
 }
 
+/// A seat for each of the room's open channels, the general one first.
+pub fn seats(mut room: Room) -> Vec<Seat> {
+    let Some(community) = room.community.take() else {
+        let name = channel(&room.name, room.id);
+        return vec![Seat::new(room, ChannelId::GENERAL, name)];
+    };
+    let open = community.channels.iter().filter(|it| !it.closed || it.id.is_general());
+    let seat = |it: &chat::answer::Channel| {
+        let kind = if it.announcements { Kind::Announcements } else { room.kind };
+        let name = match it.id.is_general() {
+            true => channel(&room.name, room.id),
+            false => part_name(&room, &it.name),
+        };
+        Seat::new(Room { counts: it.counts, kind, ..room.clone() }, it.id, name)
+    };
+    open.map(seat).collect()
+}
+
+/// Such as `&garden/seeds-1f2e3d4c`. It is no longer than a room's can be, which a deletion's count of lines rests on.
+fn part_name(room: &Room, part: &str) -> String {
+    const BOTH: usize = 33;
+    const MAX_PART: usize = 24;
+    let whole = channel(&room.name, room.id);
+    let (stem, digits) = whole[1..].rsplit_once('-').expect("a handle ends in digits");
+    let part = &part[..part.floor_char_boundary(MAX_PART)];
+    let stem = &stem[..stem.floor_char_boundary(BOTH - part.len())];
+    format!("{PREFIX}{stem}{PART}{part}-{digits}")
+}
+
 pub fn modes(room: &Room) -> &'static str {
     match room.kind {
         Kind::Private | Kind::Direct => "+int",
@@ -141,10 +184,35 @@ pub fn modes(room: &Room) -> &'static str {
 }
 
 impl Seat {
-    pub fn new(room: Room, name: String) -> Self {
+    fn new(room: Room, channel: ChannelId, name: String) -> Self {
         let (people, count, is_large, latest, edge, shown, is_advised) = Default::default();
-        let borrowed = None;
-        Self { room, name, people, count, is_large, latest, edge, shown, borrowed, is_advised }
+        let (borrowed, knows_of_folds) = Default::default();
+        Self {
+            room,
+            channel,
+            name,
+            people,
+            count,
+            is_large,
+            latest,
+            edge,
+            shown,
+            borrowed,
+            is_advised,
+            knows_of_folds,
+        }
+    }
+
+    pub fn place(&self) -> Place {
+        (self.room.id, self.channel)
+    }
+
+    /// For one whose usual name another has.
+    pub fn unique_name(&self) -> String {
+        match self.place() {
+            (room, ChannelId::GENERAL) => format!("{PREFIX}room-{room}"),
+            (room, channel) => format!("{PREFIX}{channel}{PART}-{room}"),
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -175,7 +243,11 @@ impl Seat {
         Post::in_room(head, &said, message.position.time(), Origin::Message(message.id), out)
     }
 
-    pub fn join(&mut self, listing: Option<Listing>, out: &mut Output) {
+    pub fn join(&mut self, mut listing: Option<Listing>, out: &mut Output) {
+        // A large community's members are listed once, and not in each channel.
+        let is_repeat =
+            |it: &mut Listing| !self.channel.is_general() && it.people.len() > MAX_FOLLOWED;
+        listing.take_if(is_repeat).into_iter().for_each(|it| self.keep(it));
         out.relay("JOIN", &[&self.name]);
         if !self.room.description.is_empty() {
             out.reply(numeric::TOPIC, &[&self.name, &self.room.description]);
@@ -200,15 +272,26 @@ impl Seat {
         }
     }
 
-    /// Shows a message as a live line, unless the client has been told that it was refused.
+    /// Shows a message as a live line, unless the client has been told that it was refused. A run of folded ones
+    /// takes one notice.
     pub fn show(
-        &self,
+        &mut self,
         caller: &Caller,
         message: &Message,
         refused: &mut Refused,
         out: &mut Output,
     ) {
+        let is_folded = message.folded.is_some();
+        let knows_of_folds = std::mem::replace(&mut self.knows_of_folds, is_folded);
         match refused.remove(message) {
+            false if is_folded && knows_of_folds => {}
+            false if is_folded => {
+                let command = self.history_command();
+                self.notice(
+                    &format!("Messages that break the rules are folded. To read them: {command}"),
+                    out,
+                )
+            }
             true => self.notice(&seen_though_refused(message.position.time()), out),
             false => out.post(&self.post(caller, message, out)),
         }

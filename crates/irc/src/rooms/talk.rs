@@ -9,7 +9,7 @@ use client::invalid;
 use rooms::RoomId;
 
 use super::task::{NO_ROOM, Outcome, Task, fail};
-use super::{PREFIX, SERVICE, tell, words};
+use super::{PART, PREFIX, SERVICE, tell, words};
 use crate::caps::Cap;
 use crate::numeric;
 
@@ -49,7 +49,10 @@ impl Task {
         let room = match &self.room {
             Some(room) => room.id.to_string(),
             // The node says why not.
-            None if self.target.starts_with(PREFIX) => self.target.clone(),
+            None if self.target.starts_with(PREFIX) && !self.target.contains(PART) => {
+                self.target.clone()
+            }
+            None if self.target.starts_with(PREFIX) => self.id()?,
             None => self.open_talk().await?.to_string(),
         };
         let call = Call::Send {
@@ -58,6 +61,9 @@ impl Task {
             key: None,
             failovers: None,
             reply_to: None,
+            channel: (!self.channel.is_general()).then(|| self.channel.to_string()),
+            thread: None,
+            via: None,
         };
         let sent: Message = self.ask(call).await.inspect_err(|refusal| {
             if refusal.may_have_stored() {
@@ -67,7 +73,10 @@ impl Task {
         // A client goes on from the last line that it saw, so an echo must not overtake others' messages.
         self.catch_up_to(&sent).await;
         self.then(move |rooms, out| {
-            let seat = rooms.seats.get(&sent.room).filter(|_| out.caps.has(Cap::EchoMessage));
+            let seat = rooms
+                .seats
+                .get(&(sent.room, sent.channel))
+                .filter(|_| out.caps.has(Cap::EchoMessage));
             seat.into_iter().for_each(|it| out.post(&it.post(&rooms.reader.caller, &sent, out)));
         });
         Ok(())

@@ -1,13 +1,13 @@
 //! One command on its way. It makes its calls apart from the connection, and notes what then to write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ::client::{Code, Refusal};
 use base::NodeId;
 use chat::Call;
 use chat::answer::{Invitation, Message, Room, Updates};
 use client::invalid;
-use rooms::{Kind, Position, RecordId, RoomId};
+use rooms::{ChannelId, Kind, Position, RecordId, RoomId};
 use serde::de::DeserializeOwned;
 
 use super::news::{News, Reader};
@@ -34,6 +34,7 @@ pub struct Task {
     /// As the client knows it, if it is one of its rooms.
     pub target: String,
     pub room: Option<Room>,
+    pub channel: ChannelId,
     /// See [`Seat::edge`].
     pub edge: Position,
     /// See [`Seat::borrowed`].
@@ -41,7 +42,7 @@ pub struct Task {
     /// Those to the rooms that have the target's name.
     invitations: BTreeMap<RoomId, RecordId>,
     /// For a command about all channels, those whose members the client is not told of.
-    pub unfollowed: Vec<RoomId>,
+    pub unfollowed: BTreeSet<RoomId>,
     /// The kind of batch that the answer is, if any.
     pub batch: Option<&'static str>,
     /// The message that it has sent, which the news must leave out.
@@ -111,6 +112,7 @@ impl Task {
             params: owned(&command.params),
             target: seat.map_or(target, |it| &it.name).into(),
             room: seat.map(|it| it.room.clone()),
+            channel: seat.map(|it| it.channel).unwrap_or_default(),
             edge: seat.map_or(Position::ZERO, |it| it.edge),
             borrowed: seat.and_then(|it| it.borrowed),
             invitations,
@@ -218,7 +220,7 @@ impl Task {
 
     /// Changes what the client is known to know of the room. News that was read before that is dropped.
     pub fn update(&mut self, change: impl FnOnce(&mut Seat, &mut Output) + Send + Sync + 'static) {
-        let Some(id) = self.room.as_ref().map(|it| it.id) else { return };
+        let Some(id) = self.room.as_ref().map(|it| (it.id, self.channel)) else { return };
         self.then(move |rooms, out| {
             rooms.seats.entry(id).and_modify(|seat| change(seat, out));
             rooms.listen();

@@ -41,6 +41,9 @@ enum Action {
 
 pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     let mut call = match action {
+        Action::Call(Call::Export { room: Some(room) }) => {
+            return export(target.endpoint()?, &room).await;
+        }
         Action::Call(call) => call,
         Action::Tail => return tail(target.endpoint()?, format).await,
         Action::Upload { room, file, text } => {
@@ -60,7 +63,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         *account = durable::decode_text(&bytes).context("cannot read the export")?;
     }
     let answer = match &call {
-        Call::SignUp { code, name } => target.guest()?.sign_up(code, name).await?,
+        Call::SignUp { code, name, .. } => target.guest()?.sign_up(code, name).await?,
         _ => target.endpoint()?.chat(&call).await?,
     };
     if format.json {
@@ -72,6 +75,19 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         );
     }
     Ok(lines(&call, answer).iter().try_for_each(|line| say!("{}", safe(line)))?)
+}
+
+/// A line for each message, oldest first.
+async fn export(endpoint: Endpoint, room: &str) -> Result<()> {
+    let mut after = Some(0);
+    while let Some(position) = after {
+        let page = endpoint.fetch_page(room, position).await?;
+        for message in page["messages"].as_array().into_iter().flatten() {
+            print::json(message)?;
+        }
+        after = page["newer"].as_u64();
+    }
+    Ok(())
 }
 
 async fn upload(

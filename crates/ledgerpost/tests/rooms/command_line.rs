@@ -20,7 +20,7 @@ fn command(person: &Person, words: &[&str]) -> Command {
     command
 }
 
-async fn run(person: &Person, words: &[&str]) -> String {
+pub async fn run(person: &Person, words: &[&str]) -> String {
     let output = command(person, words).output().await.unwrap();
     assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().trim().into()

@@ -9,13 +9,13 @@ use tokio::time::timeout;
 
 use crate::support::*;
 
-struct Irc {
+pub struct Irc {
     stream: BufReader<TcpStream>,
     heard: Vec<String>,
 }
 
 impl Irc {
-    async fn log_in(person: &Person, caps: &str) -> Self {
+    pub async fn log_in(person: &Person, caps: &str) -> Self {
         let stream = BufReader::new(TcpStream::connect(person.node.irc).await.unwrap());
         let mut irc = Self { stream, heard: Vec::new() };
         irc.ask(
@@ -26,7 +26,7 @@ impl Irc {
         irc
     }
 
-    async fn ask(&mut self, lines: &str, part: &str) -> String {
+    pub async fn ask(&mut self, lines: &str, part: &str) -> String {
         self.stream.write_all(format!("{lines}\r\n").as_bytes()).await.unwrap();
         self.after(part).await
     }
@@ -39,13 +39,13 @@ impl Irc {
     }
 
     /// The texts of the answer, end to end.
-    async fn history(&mut self, query: &str) -> String {
+    pub async fn history(&mut self, query: &str) -> String {
         let lines = self.all(&format!("CHATHISTORY {query}")).await;
         lines.iter().map(|it| it.rsplit(" :").next().unwrap()).collect()
     }
 
     /// What follows `part` in the next line that has it.
-    async fn after(&mut self, part: &str) -> String {
+    pub async fn after(&mut self, part: &str) -> String {
         loop {
             let mut line = String::new();
             let read = tokio::time::timeout(PATIENCE, self.stream.read_line(&mut line)).await;

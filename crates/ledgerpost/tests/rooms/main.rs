@@ -2,6 +2,7 @@
 
 mod backups;
 mod command_line;
+mod community;
 mod daily;
 mod devices;
 mod extremes;

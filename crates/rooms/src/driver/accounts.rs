@@ -11,6 +11,7 @@ use super::jobs::Finished;
 use super::plan::Outcome;
 use super::space::Space;
 use super::{Done, Driver, Slot};
+use crate::ChannelId;
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{
@@ -174,11 +175,35 @@ impl<E: Clone> Driver<E> {
 
     /// It also forgets the levels of rooms that the account has left.
     pub fn set_level(&mut self, id: AccountId, room: RoomId, level: Level) -> Result<(), Error<E>> {
-        let Account { rooms, levels, .. } = self.account(id).ok_or(Error::NoAccount)?;
-        rooms.get(&room).ok_or(Error::NotMember)?;
-        let left: Vec<_> = levels.keys().copied().filter(|it| !rooms.contains_key(it)).collect();
+        self.file_level(id, room, room, level)
+    }
+
+    pub fn set_level_in(
+        &mut self,
+        id: AccountId,
+        room: RoomId,
+        channel: ChannelId,
+        level: Level,
+    ) -> Result<(), Error<E>> {
+        self.file_level(id, room, crate::account::level_key(room, channel), level)
+    }
+
+    fn file_level(
+        &mut self,
+        id: AccountId,
+        room: RoomId,
+        key: RoomId,
+        level: Level,
+    ) -> Result<(), Error<E>> {
+        let account = self.account(id).ok_or(Error::NoAccount)?;
+        account.rooms.get(&room).ok_or(Error::NotMember)?;
+        let (kept, left): (Vec<_>, _) =
+            account.levels.keys().copied().partition(|it| account.needs_level(*it));
+        if key != room && kept.len() >= MAX_ROOMS && !kept.contains(&key) {
+            return Err(Error::TooManyLevels);
+        }
         left.into_iter().for_each(|it| self.change(id, Fact::Level(it, None)));
-        self.change(id, Fact::Level(room, Some(level)));
+        self.change(id, Fact::Level(key, Some(level)));
         Ok(())
     }
 

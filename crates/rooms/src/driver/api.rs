@@ -7,13 +7,18 @@ use base::{NodeId, Stamp, Topic};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::community::Entry;
+use crate::crypto::Secret;
 use crate::record::{About, Byline, Content, Ids, Role};
-use crate::{AccountId, Address, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
+use crate::{AccountId, Address, ChannelId, Error, KeyId, Kind, Label, Link, Message};
+use crate::{RecordId, RoomId, Scope};
 
 /// What an account asks that takes the network.
 #[derive(Clone, Debug)]
 pub enum Request {
     Create(Kind, About),
+    /// Makes a community, of which the account is an owner.
+    Found(Founding),
     Join(Link),
     /// Joins the room of this invitation.
     Accept(RecordId),
@@ -37,6 +42,45 @@ pub enum Request {
     RefreshNews(Vec<RoomId>),
 }
 
+#[derive(Clone, Debug)]
+pub struct Founding {
+    /// The seed of the founder's key, which outranks all. The driver saves it nowhere.
+    pub founder: Secret,
+    pub about: About,
+    /// Besides the general one.
+    pub channels: Vec<String>,
+}
+
+/// What is asked of a [community](crate::community). An option that is `None` stays as it is.
+#[derive(Clone, Debug)]
+pub enum Order {
+    AddChannel {
+        name: String,
+        announcements: bool,
+    },
+    SetChannel {
+        id: ChannelId,
+        name: Option<String>,
+        announcements: Option<bool>,
+        closed: Option<bool>,
+    },
+    SetRules(Rules),
+    Approve(Vec<AccountId>),
+    TimeOut(AccountId, Duration),
+    Report(RecordId),
+    /// Ends the reports of this message.
+    Dismiss(RecordId),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rules {
+    pub entry: Option<Entry>,
+    /// As the entry ceases to be open, all are approved but those who have joined within this time.
+    pub recent: Duration,
+    pub slow_mode: Option<Duration>,
+    pub max_mentions: Option<u8>,
+}
+
 /// What the tries of one message share.
 #[derive(Clone, Debug)]
 pub struct SendKey {
@@ -56,6 +100,7 @@ pub enum Action {
     /// A retry with the same `key` and content, through the same node or a sibling, is the same message.
     Send {
         content: Content,
+        label: Label,
         key: Option<SendKey>,
     },
     /// Starts the read that a private send would have to wait for. It is refused where a send would be.
@@ -84,11 +129,21 @@ pub enum Action {
         purge: bool,
         undo: bool,
     },
+    /// Bans each of them, with a purge.
+    Ban(Vec<AccountId>),
     /// Deletes all of a person's messages so far.
     Purge(AccountId),
     Unban(AccountId),
     Delete(RecordId),
     Leave,
+    Community(Order),
+}
+
+impl Action {
+    /// With no label.
+    pub fn send(content: Content, key: Option<SendKey>) -> Self {
+        Self::Send { content, label: Label::default(), key }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,6 +152,7 @@ pub enum Done {
     Joined(RoomId),
     Sent(RecordId),
     Link(Box<Link>),
+    Channel(ChannelId),
 }
 
 /// An account's place in a room that it has joined.

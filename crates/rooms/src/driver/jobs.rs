@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use base::{Identity, Instant, Stamp};
 
-use super::api::{Action, Done, Output, Source, Ticket};
+use super::api::{Action, Done, Founding, Output, Source, Ticket};
 use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
 use super::plan::{Listed, Next, Outcome};
@@ -34,6 +34,7 @@ const MAX_JOBS: usize = 256;
 
 pub(super) enum Task {
     Create(About),
+    Found(Founding),
     /// With the key of a link.
     Join(Option<Secret>),
     Direct(AccountId),
@@ -229,7 +230,7 @@ impl<E: Clone> Space<E> {
         if self.jobs.iter().filter(|job| job.account == account).count() >= MAX_JOBS {
             return Err(Error::Busy);
         }
-        if matches!(task, Task::Create(_) | Task::Join(_) | Task::Direct(_))
+        if matches!(task, Task::Create(_) | Task::Found(_) | Task::Join(_) | Task::Direct(_))
             && !self.has_read
             && !self.accounts.contains(&account)
         {
@@ -399,10 +400,10 @@ impl<E: Clone> Space<E> {
                     let (ticket, room) = (cx.ticket(log), self.room.id);
                     job.scopes = job.scopes(&self.room, account).collect();
                     job.twins = match &job.task {
-                        Task::Act(Action::Send { content, key: Some(key) })
+                        Task::Act(Action::Send { content, label, key: Some(key) })
                             if job.scopes.is_empty() && !cx.siblings.is_empty() =>
                         {
-                            key.twins(cx, &self.room, account, content)
+                            key.twins(cx, &self.room, account, content, label)
                         }
                         _ => Vec::new(),
                     };
@@ -523,7 +524,7 @@ impl<E: Clone> Space<E> {
             _ => own_messages,
         };
         let (log, messages) = match job.task {
-            Task::Create(_) | Task::Confirm(..) => return Ok(true),
+            Task::Create(_) | Task::Found(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.
             Task::Join(_) | Task::Direct(_) | Task::Act(Action::Leave)
                 if account.is_catching_up =>

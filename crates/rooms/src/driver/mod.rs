@@ -23,15 +23,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use base::{Instant, NodeId, Now, Stamp, codec};
+use base::{Identity, Instant, NodeId, Now, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
 pub use api::{
-    Action, Blocked, Done, Entered, Extent, Output, Page, Request, Saved, SendKey, Standing,
-    Subject, Ticket,
+    Action, Blocked, Done, Entered, Extent, Founding, Order, Output, Page, Request, Rules, Saved,
+    SendKey, Standing, Subject, Ticket,
 };
 pub use twins::WATCH;
 
+use crate::community::MAX_SLOW_MODE;
 use crate::crypto::{Rng, Secret};
 use crate::record::Byline;
 use crate::room::{Carrier, Part};
@@ -89,6 +90,8 @@ struct Cx<E> {
     spared: BTreeSet<Slot>,
     /// Some rooms that have rows were not loaded.
     lacks_rooms: bool,
+    /// Each account's last message in a room that is in slow mode.
+    last_sent: BTreeMap<(RoomId, AccountId), (Instant, RecordId)>,
 }
 
 /// The key of a [`Saved`] row. Rows are loaded in this order.
@@ -159,6 +162,7 @@ impl<E: Clone> Driver<E> {
             numbers,
             spared,
             lacks_rooms,
+            last_sent: BTreeMap::new(),
         };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
             Default::default();
@@ -327,6 +331,10 @@ impl<E: Clone> Driver<E> {
         self.spaces.contains_key(&room)
     }
 
+    pub fn is_community(&self, room: RoomId) -> bool {
+        self.spaces.get(&room).is_some_and(|it| it.room.community().is_some())
+    }
+
     /// Whether this node shows `post` to the room's members, but for those who ignore its author.
     pub fn shows(&self, room: RoomId, origin: NodeId, post: &Byline) -> bool {
         self.spaces.get(&room).is_some_and(|space| space.room.shows(origin, post))
@@ -447,6 +455,11 @@ impl<E: Clone> Driver<E> {
                 let secret = Secret(self.cx.rng.bytes());
                 (Address { kind, founder: id, peer: None, secret }, Task::Create(about))
             }
+            Request::Found(founding) => {
+                let founder = AccountId::of(&Identity::from_seed(founding.founder.0));
+                let secret = Secret(self.cx.rng.bytes());
+                (Address { kind: Kind::Public, founder, peer: None, secret }, Task::Found(founding))
+            }
             Request::Join(Link { address, key }) => (address, Task::Join(key)),
             Request::Accept(invitation) => {
                 (self.acceptable(id, invitation).ok_or(Error::NoInvitation)?, Task::Join(None))
@@ -459,7 +472,7 @@ impl<E: Clone> Driver<E> {
             }
             Request::Renew(room, post, content) => {
                 renews = Some(post);
-                let task = Task::Act(Action::Send { content, key: None });
+                let task = Task::Act(Action::send(content, None));
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, task)
             }
             Request::Carry(room, amendments) => {
@@ -618,6 +631,7 @@ impl<E: Clone> Driver<E> {
         }
         if now.instant >= self.next_save {
             self.next_save = now.instant + SAVE_MARKS;
+            self.cx.last_sent.retain(|_, (at, _)| now.instant < *at + MAX_SLOW_MODE);
             mem::take(&mut self.marked).into_iter().for_each(|id| self.save_account(id));
         }
         while let Some(room) = self.touched.pop_first() {

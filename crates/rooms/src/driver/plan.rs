@@ -1,6 +1,7 @@
 //! What each request publishes, and when it is refused. Readers believe none of these checks, and make
 //! their own in the roster.
 
+mod community;
 mod invitations;
 mod links;
 mod undo;
@@ -22,7 +23,7 @@ use crate::record::{
 };
 use crate::roster::{Person, Rank};
 use crate::{
-    AccountId, Address, Error, Joined, Kind, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
+    AccountId, Address, Error, Joined, Kind, Label, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
 };
 
 /// So many void removals are overruled by one record. Those who once moderated can make any number.
@@ -88,6 +89,7 @@ impl<'a, E> Draft<'a, E> {
                 self.describe(about.clone())?;
                 self.enter(about)?
             }
+            Task::Found(founding) => self.found(founding)?,
             Task::Join(key) => return self.join(*key),
             Task::Direct(other) => {
                 self.request_talk(*other, true)?;
@@ -151,12 +153,13 @@ impl<'a, E> Draft<'a, E> {
         };
         self.check_heard(is_own_affair || self.room.is_open())?;
         match *action {
-            Action::Send { ref content, ref key } => {
-                return self.send(content, key.as_ref(), listed);
+            Action::Send { ref content, ref label, ref key } => {
+                return self.send(content, label, key.as_ref(), listed);
             }
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
             Action::Leave => return self.leave(listed).map(Some),
-            Action::Typing => self.check_sender()?,
+            Action::Community(ref order) => return Ok(Some(Outcome::Done(self.obey(order)?))),
+            Action::Typing => self.check_sender().and(self.check_voice())?,
             Action::CatchUp | Action::Refresh => {}
             Action::Describe { ref name, ref description, open } => {
                 let old = self.room.about().cloned().unwrap_or_default();
@@ -192,7 +195,16 @@ impl<'a, E> Draft<'a, E> {
                     self.keep_leavers_out(listed);
                     self.restore_settings()?;
                 }
-                self.update_inboxes(who);
+                self.update_inboxes(&[who]);
+            }
+            Action::Ban(ref all) => {
+                all.iter().try_for_each(|who| self.outrank(*who))?;
+                if !self.close_links(false)? {
+                    return Ok(None);
+                }
+                all.iter().for_each(|who| self.remove(*who, Sanction::Ban, listed, false));
+                self.keep_links_closed();
+                self.update_inboxes(all);
             }
             Action::Purge(who) if who == me => _ = self.lists(listed.keys().copied(), Act::Delete),
             Action::Purge(who) => {
@@ -221,6 +233,7 @@ impl<'a, E> Draft<'a, E> {
     fn send(
         &mut self,
         content: &Content,
+        label: &Label,
         key: Option<&SendKey>,
         twins: &Listed,
     ) -> Result<Option<Outcome>, Error<E>> {
@@ -233,7 +246,7 @@ impl<'a, E> Draft<'a, E> {
         let salt =
             key.map_or_else(|| self.cx.rng.bytes(), |key| key.salt(self.account, key.failovers));
         let sign = |(name, after)| {
-            let post = Post { salt, name, after, content: content.clone() };
+            let post = Post { salt, name, after, content: content.clone(), label: label.clone() };
             Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post)
         };
         let first_try = key.and_then(|_| room.first_try(self.account.id(), salt, sign));
@@ -248,6 +261,9 @@ impl<'a, E> Draft<'a, E> {
         // Another copy would outlive the message's edits.
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {
+            if !twins.contains_key(&post.id) {
+                self.check_rules(&post)?;
+            }
             self.publish(&post, node, key.is_some());
         }
         self.supersede(&lower, post.id);
@@ -318,6 +334,7 @@ impl<'a, E> Draft<'a, E> {
         }
         let missing = if room.records().next().is_none() { Error::NoRoom } else { Error::Closed };
         let about = room.about().ok_or(missing)?;
+        self.check_entry()?;
         let grant = self.person(me).grant().and_then(|it| it.id);
         let needs_link = room.role(me).is_none() || room.link_of(grant).is_some();
         if needs_link && !self.account.is_in(room) && self.first_round.is_none() {
@@ -379,12 +396,7 @@ impl<'a, E> Draft<'a, E> {
 
     fn describe(&mut self, about: About) -> Result<(), Error<E>> {
         self.rank(Role::Owner)?;
-        if !is_name(&about.name) {
-            return Err(Error::Name);
-        }
-        if about.description.chars().count() > MAX_DESCRIPTION {
-            return Err(Error::Description);
-        }
+        check_about(&about)?;
         // The time puts it above void ones, which an `undo` could bring back.
         let version = self
             .room
@@ -585,4 +597,14 @@ impl<'a, E> Draft<'a, E> {
     fn check_heard(&self, is_open: bool) -> Result<(), Error<E>> {
         if is_open || self.cx.network.is_invited() { Ok(()) } else { Err(Error::Uninvited) }
     }
+}
+
+fn check_about<E>(about: &About) -> Result<(), Error<E>> {
+    if !is_name(&about.name) {
+        return Err(Error::Name);
+    }
+    if about.description.chars().count() > MAX_DESCRIPTION {
+        return Err(Error::Description);
+    }
+    Ok(())
 }

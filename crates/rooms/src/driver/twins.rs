@@ -21,7 +21,9 @@ use super::plan::Listed;
 use super::space::Space;
 use super::{Accounts, Cx, Driver};
 use crate::record::{Act, Content, Ids, Post, Signed};
-use crate::{Account, AccountId, Error, MAX_FAILOVERS, Message, RecordId, Room, RoomId, crypto};
+use crate::{
+    Account, AccountId, Error, Label, MAX_FAILOVERS, Message, RecordId, Room, RoomId, crypto,
+};
 
 /// Members renew a deletion only if it is hardly longer than what it is known to delete.
 const IDS_IN_A_DELETION: usize = 8;
@@ -117,6 +119,7 @@ impl SendKey {
         room: &Room,
         account: &Account,
         content: &Content,
+        label: &Label,
     ) -> Vec<Twin> {
         let nodes = &cx.siblings | &[cx.network.node].into();
         // A sibling may not have had its latest name.
@@ -140,6 +143,7 @@ impl SendKey {
                     name: name.clone(),
                     after: after.clone(),
                     content: content.clone(),
+                    label: label.clone(),
                 };
                 twins.push(Twin {
                     failovers,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use membership::Credential;
 
 use super::{Carrier, Part, Room, Scope};
+use crate::community::Community;
 use crate::crypto::Secret;
 use crate::keyring::{Keyring, flooders};
 use crate::packet::{Item, credential_id, unpack};
@@ -331,6 +332,11 @@ impl Room {
         settled.reviews.extend(messages.into_iter().map(Scope::Message));
         settled.reviews.extend((was_open != self.is_open()).then_some(Scope::All));
         settled.has_changed |= before.about != self.roster.about;
+        if self.address.kind.is_public() {
+            let records = self.records.values().map(|(record, it)| (record, it.sent_at));
+            let community = Community::of(&self.roster, records);
+            settled.has_changed |= mem::replace(&mut self.community, community) != self.community;
+        }
         !self.roster.valid.is_subset(&before.valid)
     }
 }

@@ -5,6 +5,7 @@ mod intake;
 mod letters;
 mod receipts;
 mod retries;
+mod rules;
 mod saved;
 mod shedding;
 mod upkeep;
@@ -22,6 +23,7 @@ pub(crate) use letters::Letter;
 pub(crate) use saved::Part;
 pub use view::{Member, Message, Scope};
 
+use crate::community::Community;
 use crate::keyring::{Keyring, Secrets};
 use crate::record::{Byline, Change, Ids, Signed};
 use crate::roster::Roster;
@@ -63,6 +65,7 @@ pub struct Room {
     // What follows from those, as of the last `settle`.
     pub(crate) roster: Roster,
     pub(crate) keyring: Keyring,
+    community: Option<Community>,
     /// The records that those two rest on, and that have only been read.
     pub(crate) unconfirmed: Ids,
     /// Those of them that may have moved the room.
@@ -113,6 +116,7 @@ impl Room {
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),
+            community: None,
             unconfirmed: Ids::new(),
             unconfirmed_moves: Ids::new(),
             judged: 0,

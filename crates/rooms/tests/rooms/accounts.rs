@@ -134,7 +134,7 @@ fn requests_from_an_ignored_person_or_a_revoked_node_are_not_shown() {
 fn a_retry_with_the_same_key_is_one_message_across_a_restart_and_a_move() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
     let room = world.room(Kind::Private, &all);
-    let once = Action::Send { content: Content::Text("once".into()), key: Some("1".into()) };
+    let once = Action::send(Content::Text("once".into()), Some("1".into()));
     let first = world.act(bob, room, once.clone());
     world.act(ada, room, remove(mal));
     world.restart(bob.node);

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bounds;
+mod community;
 mod copies;
 mod inbox;
 mod joining;

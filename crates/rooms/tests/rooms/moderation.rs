@@ -284,7 +284,7 @@ fn the_repeat_of_an_acknowledged_message_does_not_outlive_its_edit() {
     let room = world.room(Kind::Public, &[ada]);
     let Done::Sent(message) = world.act(ada, room, keyed("secret")) else { panic!("not sent") };
     let content = record::Content::Edit { message, version: 1, text: "edited".into() };
-    world.act(ada, room, Action::Send { content, key: None });
+    world.act(ada, room, Action::send(content, None));
     world.run(RETENTION / 4);
     assert_eq!(world.act(ada, room, keyed("secret")), Done::Sent(message));
     world.run(RETENTION * 9 / 10);
@@ -351,7 +351,13 @@ fn a_node_that_a_room_does_not_hear_cannot_carry_a_reaction_in_anothers_name() {
         world.run(5 * SECOND);
         let content =
             record::Content::Reaction { message, version: 1, emoji: "👍".into(), is_on: true };
-        let post = record::Post { salt: [0; 8], name: "advert".into(), after: [].into(), content };
+        let post = record::Post {
+            salt: [0; 8],
+            name: "advert".into(),
+            after: [].into(),
+            content,
+            label: Default::default(),
+        };
         let hers = world.shown(ada.node, room)[0].clone();
         let post = record::Signed::sign(&world.account(eve).key, &(room, hers.origin), post);
         let payload = Message::carrying([&Message { post, ..hers }].into_iter()).remove(0);

@@ -138,6 +138,7 @@ impl Modified {
             name: "m".into(),
             after,
             content: Content::Text(text.into()),
+            label: Label::default(),
         };
         let node = world.nodes[self.who.node].driver.network().node;
         let post = Signed::sign(&self.keys[0], &(self.address.id(), node), post);

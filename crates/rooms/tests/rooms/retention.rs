@@ -319,7 +319,7 @@ fn any_member_carries_a_leavers_reaction_with_what_shows_it_and_nobody_carries_a
     let message = world.say(bob, room, "his");
     let content =
         record::Content::Reaction { message, version: 1, emoji: "👍".into(), is_on: true };
-    let reaction = world.act(bob, room, Action::Send { content, key: None });
+    let reaction = world.act(bob, room, Action::send(content, None));
     world.act(bob, room, Action::Leave);
     world.run(RETENTION * 9 / 10);
     let posts = Vec::from_iter(world.shown(ada.node, room).into_iter().rev().cloned());
@@ -340,7 +340,7 @@ fn a_carried_reaction_is_shown_though_its_carrier_has_left_too() {
     let message = world.say(ada, room, "hers");
     let content =
         record::Content::Reaction { message, version: 1, emoji: "👍".into(), is_on: true };
-    let reaction = world.act(bob, room, Action::Send { content, key: None });
+    let reaction = world.act(bob, room, Action::send(content, None));
     world.act(bob, room, Action::Leave);
     world.run(RETENTION * 9 / 10);
     let posts = Vec::from_iter(world.shown(cy.node, room).into_iter().skip(1).cloned());

@@ -11,7 +11,7 @@ const KINDS: [Kind; 2] = [Kind::Public, Kind::Private];
 
 fn tried(text: &str, failovers: u8) -> Action {
     let key = Some(SendKey { bytes: text.into(), failovers });
-    Action::Send { content: Content::Text(text.into()), key }
+    Action::send(Content::Text(text.into()), key)
 }
 
 /// Ada has three siblings, and Bob a node of his own.
@@ -93,7 +93,7 @@ fn a_deletion_of_either_of_two_tries_holds_for_both() {
         }
         // Another message with that key is not deleted.
         let key = Some(SendKey { bytes: "once".into(), failovers: 0 });
-        world.act(c, room, Action::Send { content: Content::Text("other".into()), key });
+        world.act(c, room, Action::send(Content::Text("other".into()), key));
         world.run(30 * SECOND);
         assert_eq!(world.texts(bob, room), ["other"], "seed {seed}");
     }

@@ -37,7 +37,13 @@ fn forge(rng: &mut Rng, world: &mut World, it: &mut Modified, people: &[Who]) {
         2 => return it.publish_items(world, &[Item::Receipt(time, some(rng))]),
         3 => {
             let content = Content::Text("forged".into());
-            let post = Post { salt: [0; 8], name: "m".into(), after: some(rng), content };
+            let post = Post {
+                salt: [0; 8],
+                name: "m".into(),
+                after: some(rng),
+                content,
+                label: Default::default(),
+            };
             let node = world.nodes[it.who.node].driver.network().node;
             let post = Signed::sign(&key, &(room, node), twists::value(rng, post));
             let topic = pick(rng, &it.topics(world));

@@ -604,11 +604,11 @@ pub fn text_of(message: &Message) -> &str {
 }
 
 pub fn send(text: &str) -> Action {
-    Action::Send { content: Content::Text(text.into()), key: None }
+    Action::send(Content::Text(text.into()), None)
 }
 
 pub fn keyed(text: &str) -> Action {
-    Action::Send { content: Content::Text(text.into()), key: Some(text.into()) }
+    Action::send(Content::Text(text.into()), Some(text.into()))
 }
 
 pub fn remove(who: Who) -> Action {

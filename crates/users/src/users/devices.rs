@@ -39,6 +39,11 @@ impl Device {
     }
 }
 
+/// No token has this hash, so a hook's secret logs nobody in.
+fn hook_id(secret: &str) -> Id {
+    client::Id(blake3::derive_key("ledgerpost incoming webhook", secret.as_bytes()))
+}
+
 impl Users {
     /// May wait for the disk.
     pub fn devices(&self, user: &User) -> Result<Vec<Device>, Refusal> {
@@ -48,6 +53,21 @@ impl Users {
 
     /// Waits for the disk.
     pub fn add_device(&self, user: &User, device: Device) -> Result<Token, Refusal> {
+        let token = Token::generate();
+        self.add_device_as(user, device, hash(&token.0)).map(|()| token)
+    }
+
+    /// The same for an incoming webhook.
+    pub fn add_hook(&self, user: &User, device: Device, secret: &str) -> Result<(), Refusal> {
+        self.add_device_as(user, device, hook_id(secret))
+    }
+
+    /// As [`admit`](Self::admit), for a hook.
+    pub async fn admit_hook(&self, secret: &str) -> Result<Arc<User>, Refusal> {
+        self.admit_by(hook_id(secret), None).await
+    }
+
+    fn add_device_as(&self, user: &User, device: Device, token: Id) -> Result<(), Refusal> {
         let state = &mut *self.state.lock();
         user.check()?;
         let (expired, others): (Vec<_>, Vec<_>) =
@@ -60,11 +80,11 @@ impl Users {
         if others.len() >= MAX_DEVICES {
             return Err(invalid(format!("a user has at most {MAX_DEVICES} devices; revoke one")));
         }
-        let (token, rooms) = (Token::generate(), device.rooms.iter().flatten().count());
+        let rooms = device.rooms.iter().flatten().count();
         let mut records = Vec::from_iter(expired.into_iter().map(|(token, _)| Record::End(token)));
         let series = state.replica.log.series(user.token_hash);
-        records.push(Record::Device { token: hash(&token.0), user: user.id, device, series });
-        charge(user, rooms * size_of::<RoomId>(), || self.add(state, &records)).map(|()| token)
+        records.push(Record::Device { token, user: user.id, device, series });
+        charge(user, rooms * size_of::<RoomId>(), || self.add(state, &records))
     }
 
     /// Ends the device's sessions, and [its token](Self::end).

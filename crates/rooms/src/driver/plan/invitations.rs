@@ -30,7 +30,10 @@ impl<E> Draft<'_, E> {
                 grant = Some(self.appoint(who, Role::Member));
                 self.check_effect(who, Role::Member)?;
             }
-            _ => self.prepare(),
+            _ => {
+                self.approve_guest(who);
+                self.prepare()
+            }
         }
         let salt = Invitation::salt(grant, &mut self.cx.rng);
         let invitation = self.invitation(who, salt, None)?;
@@ -84,20 +87,20 @@ impl<E> Draft<'_, E> {
         self.letter(to, invitation).ok_or(Error::Target)
     }
 
-    /// Writes the letters that the removal of `target` makes [owed](crate::Room::letters_owed), by this try or an earlier one.
-    pub fn update_inboxes(&mut self, target: AccountId) {
+    /// Writes the letters that the removal of these `targets` makes [owed](crate::Room::letters_owed), by this try or an earlier one.
+    pub fn update_inboxes(&mut self, targets: &[AccountId]) {
         if self.room.address.kind != Kind::Private {
             return;
         }
         let (me, after) = (self.account.id(), self.roster_after());
         let is_try = |it: &&Signed<Change>| {
-            it.author == me && matches!(&it.body.act, Act::Remove(it) if it.who == target)
+            it.author == me && matches!(&it.body.act, Act::Remove(it) if targets.contains(&it.who))
         };
         let tries: Ids =
             self.room.records().chain(&self.records).filter(is_try).map(|it| it.id).collect();
         let mut owed = self.room.letters_owed(&after);
         owed.retain(|it| !it.reads_log && it.causes.iter().any(|id| tries.contains(id)));
-        owed.sort_by_key(|it| it.to != target);
+        owed.sort_by_key(|it| !targets.contains(&it.to));
         self.write_letters(&after, &owed);
     }
 

@@ -1,0 +1,172 @@
+//! Finds messages by their channels and threads.
+//!
+//! Both columns are null for most messages, which then cost neither index a row.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use anyhow::Result;
+use base::{MessageId, NodeId, Stamp};
+use rooms::record::{Post, Signed};
+use rooms::{AccountId, ChannelId, Label, Position, RecordId, RoomId};
+use rusqlite::types::Value;
+
+use super::reading::place;
+use super::{Database, Direction, Kept, Timeline, integer, unsigned};
+
+/// Some of a room's messages.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Whole,
+    Channel(ChannelId),
+    /// Without the message that it began with.
+    Thread(RecordId),
+}
+
+impl Part {
+    /// Its shown messages in the room `?1`, and the value of `?2`.
+    fn source(self) -> (String, Value) {
+        let (index, condition, value) = match self {
+            Self::Whole => ("in_order", "?2 IS NULL", Value::Null),
+            Self::Channel(ChannelId::GENERAL) => ("in_order", "channel IS ?2", Value::Null),
+            Self::Channel(id) => ("by_channel", "channel = ?2", id.0.into()),
+            Self::Thread(id) => ("by_thread", "thread = ?2", id.0.0.to_vec().into()),
+        };
+        let shown = "shown = 1 AND target IS NULL";
+        (format!("posts INDEXED BY {index} WHERE room = ?1 AND {condition} AND {shown}"), value)
+    }
+}
+
+/// The values of `channel` and `thread`.
+pub(super) fn columns(label: &Label) -> (Option<u32>, Option<[u8; 16]>) {
+    (column(label.channel), label.thread.map(|it| it.0.0))
+}
+
+fn column(channel: ChannelId) -> Option<u32> {
+    Some(channel.0).filter(|_| !channel.is_general())
+}
+
+/// Gives a file of an earlier release the columns. That release has kept labels without reading them. Returns the
+/// keys of the rooms that have threads.
+pub(super) fn prepare(database: &Database) -> Result<BTreeSet<i64>> {
+    let has = |sql| anyhow::Ok(database.one(sql, [], |_| Ok(()))?.is_some());
+    if !has("SELECT 1 FROM pragma_table_info('posts') WHERE name = 'channel'")? {
+        add_columns(database)?;
+    }
+    if !has("SELECT 1 FROM sqlite_schema WHERE name = 'by_thread'")? {
+        for column in ["channel", "thread"] {
+            let sql = format!(
+                "CREATE INDEX by_{column} ON posts (room, {column}, position, author)
+                WHERE {column} IS NOT NULL AND shown = 1 AND target IS NULL"
+            );
+            database.write(&sql, [])?;
+        }
+        database.commit()?;
+    }
+    let sql = "SELECT key FROM rooms WHERE EXISTS (SELECT 1 FROM posts
+        INDEXED BY by_thread WHERE room = key AND thread IS NOT NULL AND shown = 1 AND target IS NULL)";
+    database.all(sql, [], |row| Ok(row.get(0)?)).map(BTreeSet::from_iter)
+}
+
+fn add_columns(database: &Database) -> Result<()> {
+    database.write("ALTER TABLE posts ADD COLUMN channel INTEGER", [])?;
+    database.write("ALTER TABLE posts ADD COLUMN thread BLOB", [])?;
+    let mut labelled = Vec::new();
+    // Only its id depends on a post's context. A damaged row is found when it is read.
+    let context = (RoomId(MessageId([0; 16])), NodeId([0; 32]));
+    database.scan("SELECT rowid, record FROM posts WHERE target IS NULL", [], |row| {
+        let record = row.get_ref(1)?.as_bytes().unwrap_or_default().to_vec();
+        let found =
+            Signed::<Post>::trust(record.into(), &context).map(|it| columns(&it.body.label));
+        let id: i64 = row.get(0)?;
+        labelled.extend(found.filter(|it| *it != (None, None)).map(|it| (it.0, it.1, id)));
+        Ok(true)
+    })?;
+    for values in labelled {
+        database.write("UPDATE posts SET channel = ?, thread = ? WHERE rowid = ?", values)?;
+    }
+    database.write("DROP INDEX in_order", [])?;
+    let sql = "CREATE INDEX in_order ON posts (room, position, author, channel)
+        WHERE shown = 1 AND target IS NULL";
+    database.write(sql, []).map(drop)
+}
+
+impl Timeline {
+    /// As [`walk`](Self::walk), in a `part` of the room.
+    pub fn walk_in(
+        &self,
+        room: RoomId,
+        part: Part,
+        positions: Range<Position>,
+        direction: Direction,
+        mut take: impl FnMut(Position, AccountId) -> bool,
+    ) -> Result<()> {
+        if part == Part::Whole {
+            return self.walk(room, positions, direction, take);
+        }
+        let order = if direction == Direction::Older { "DESC" } else { "ASC" };
+        let (source, value) = part.source();
+        let sql = format!(
+            "SELECT position, author FROM {source} AND position >= ?3 AND position < ?4 ORDER BY position {order}"
+        );
+        let values = (self.room(room).key, value, integer(positions.start), integer(positions.end));
+        self.rows(room).scan(&sql, values, |row| place(row).map(|(at, author)| take(at, author)))
+    }
+
+    /// Gives `take` each shown message after a position, with its author and its channel, while it returns true.
+    pub fn walk_channels(
+        &self,
+        room: RoomId,
+        after: Position,
+        mut take: impl FnMut(Position, AccountId, ChannelId) -> bool,
+    ) -> Result<()> {
+        let sql = "SELECT position, author, ifnull(channel, 0) FROM posts INDEXED BY in_order
+            WHERE room = ? AND position > ? AND shown = 1 AND target IS NULL ORDER BY position";
+        self.rows(room).scan(sql, (self.room(room).key, integer(after)), |row| {
+            let (position, author) = place(row)?;
+            Ok(take(position, author, ChannelId(row.get(2)?)))
+        })
+    }
+
+    /// As [`count`](Self::count), in a `part` of the room.
+    pub fn count_in(
+        &self,
+        room: RoomId,
+        part: Part,
+        after: Position,
+        except: &[AccountId],
+        most: u32,
+    ) -> Result<u32> {
+        let mut count = 0;
+        if most > 0 {
+            self.walk_in(room, part, after + 1..Position::MAX, Direction::Newer, |_, author| {
+                count += u32::from(!except.contains(&author));
+                count < most
+            })?;
+        }
+        Ok(count)
+    }
+
+    pub fn has_threads(&self, room: RoomId) -> bool {
+        self.threaded.contains(&self.room(room).key)
+    }
+
+    pub(super) fn note_thread(&mut self, kept: &Kept) {
+        let key = self.room(kept.room).key;
+        self.threaded.extend(kept.message.post.body.label.thread.map(|_| key));
+    }
+
+    /// The time of its author's last shown message before this one, among so many of their posts on either side.
+    pub fn sent_before(&self, kept: &Kept) -> Result<Option<Stamp>> {
+        const NEAR: usize = 16;
+        let own = "SELECT sent_at, shown, target FROM posts INDEXED BY by_author WHERE room = ?1 AND author = ?2";
+        let sql = format!(
+            "SELECT max(sent_at) FROM (SELECT * FROM ({own} AND rowid < ?3 ORDER BY rowid DESC LIMIT {NEAR})
+                UNION ALL SELECT * FROM ({own} AND rowid > ?3 ORDER BY rowid LIMIT {NEAR}))
+            WHERE shown AND target IS NULL AND sent_at <= ?4"
+        );
+        let rooms::Message { post, sent_at, .. } = &kept.message;
+        let values = (self.room(kept.room).key, post.author.0.0, kept.row, integer(sent_at.0));
+        Ok(self.rows(kept.room).one(&sql, values, |row| unsigned(row, 0))?.flatten().map(Stamp))
+    }
+}

@@ -1,0 +1,230 @@
+//! What a [community](crate::community)'s calls publish, and which posts its rules refuse.
+
+use std::time::Duration;
+
+use base::{Identity, Stamp};
+
+use super::Outcome;
+use crate::community::{
+    Channel, Community, Deed, Entry, MAX_CHANNELS, MAX_SLOW_MODE, MAX_TIMEOUT, Value, pass,
+};
+use crate::driver::api::{Done, Founding, Order, Rules};
+use crate::driver::draft::Draft;
+use crate::label::is_channel_name;
+use crate::record::{Act, Ids, Post, Role, Signed};
+use crate::{AccountId, ChannelId, Error, RecordId, text};
+
+impl<'a, E> Draft<'a, E> {
+    /// The founder's key signs how the room begins, so that an `undo` of its first owner leaves that.
+    pub(super) fn found(&mut self, founding: &Founding) -> Result<Outcome, Error<E>> {
+        let Founding { founder, about, channels } = founding;
+        super::check_about(about)?;
+        channels.iter().try_for_each(|it| check_name(it))?;
+        if channels.len() >= MAX_CHANNELS {
+            return Err(Error::TooManyChannels);
+        }
+        let (founder, now) = (Identity::from_seed(founder.0), self.cx.now.wall);
+        self.change_as(&founder, Act::Describe { version: 0, about: about.clone() });
+        self.change_as(&founder, self.grant(self.account.id(), Role::Owner));
+        let named = channels.iter().map(|it| Value::Name(self.channel_for(it), it.clone()));
+        for value in Vec::from_iter(named.chain([Value::Entry(Entry::Open)])) {
+            let setting = Community::NONE.next_setting(value, now);
+            self.change_as(&founder, Act::Community(Some(Deed::Set(setting))));
+        }
+        self.enter(about)
+    }
+
+    pub(super) fn obey(&mut self, order: &Order) -> Result<Done, Error<E>> {
+        if !self.room.address.kind.is_public() {
+            return Err(Error::NoCommunity);
+        }
+        if !matches!(order, Order::Report(_)) {
+            self.rank(Role::Moderator)?;
+        }
+        match *order {
+            Order::AddChannel { ref name, announcements } => {
+                let id = self.add_channel(name)?;
+                announcements.then(|| self.set(Value::Announcements(id, true)));
+                return Ok(Done::Channel(id));
+            }
+            Order::SetChannel { id, ref name, announcements, closed } => {
+                self.community().channel(id).ok_or(Error::NoChannel)?;
+                if let Some(name) = name {
+                    check_name(name)?;
+                    if self.community().channels().any(|it| it.name == name && it.id != id) {
+                        return Err(Error::ChannelExists);
+                    }
+                    self.set(Value::Name(id, name.clone()));
+                }
+                announcements.into_iter().for_each(|it| self.set(Value::Announcements(id, it)));
+                closed.into_iter().for_each(|it| self.set(Value::Closed(id, it)));
+            }
+            Order::SetRules(ref rules) => self.set_rules(rules)?,
+            Order::Approve(ref all) => self.approve(all),
+            Order::TimeOut(_, span) if span > MAX_TIMEOUT => return Err(Error::Rule),
+            Order::TimeOut(who, _) if self.room.is_moderator(who) => return Err(Error::Role),
+            Order::TimeOut(who, span) => self.set(Value::Timeout(who, self.cx.now.wall + span)),
+            Order::Report(message) => {
+                self.room.community().ok_or(Error::NoCommunity)?;
+                self.check_voice()?;
+                let id = self.note(Act::Community(Some(Deed::Report(message))));
+                // A new copy would outlive the dismissal.
+                self.records.pop_if(|_| self.room.roster.deleted.contains(&id));
+            }
+            Order::Dismiss(message) => {
+                let reports = self.room.reports().filter(|it| it.message == message);
+                let ids: Ids = reports.map(|it| it.id).collect();
+                (!ids.is_empty()).then(|| self.change(Act::Delete(ids)));
+            }
+        }
+        Ok(Done::Ok)
+    }
+
+    pub(super) fn check_entry(&self) -> Result<(), Error<E>> {
+        let is_out = self.community().entry() == Entry::Closed
+            && !self.account.is_in(self.room)
+            && self.room.awaits_approval(self.account.id());
+        if is_out { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    /// Whether the account may write anything.
+    pub(super) fn check_voice(&self) -> Result<(), Error<E>> {
+        let (me, now) = (self.account.id(), self.cx.now.wall);
+        match self.room.timeout(me, now) {
+            _ if self.room.awaits_approval(me) => Err(Error::Unapproved),
+            Some(end) => Err(Error::TimedOut(whole_seconds(end - now))),
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses what readers would [fold](crate::Room::fold). Otherwise the post starts slow mode's pause.
+    pub(super) fn check_rules(&mut self, post: &Signed<Post>) -> Result<(), Error<E>> {
+        let (community, Post { content, label, .. }) = (self.community(), &post.body);
+        let is_message = content.amendment().is_none();
+        let Channel { announcements, closed, .. } =
+            community.channel(label.channel).ok_or(Error::NoChannel)?;
+        if is_message && closed.is_some() {
+            return Err(Error::ChannelClosed);
+        }
+        if self.room.is_moderator(post.author) {
+            return Ok(());
+        }
+        self.check_voice()?;
+        if is_message && announcements.is_some() {
+            return Err(Error::Announcements);
+        }
+        if let Some((most, _)) = community.max_mentions()
+            && content.text().is_some_and(|it| text::count_mentions(it) > usize::from(most))
+        {
+            return Err(Error::Mentions(most));
+        }
+        match community.slow_mode() {
+            Some((pause, _)) if is_message => self.keep_pause(post.id, pause),
+            _ => Ok(()),
+        }
+    }
+
+    fn keep_pause(&mut self, post: RecordId, pause: Duration) -> Result<(), Error<E>> {
+        let (sender, now) = ((self.room.id, self.account.id()), self.cx.now.instant);
+        match self.cx.last_sent.get(&sender) {
+            Some(&(_, last)) if last == post => {}
+            Some(&(at, _)) if now < at + pause => {
+                return Err(Error::SlowMode(whole_seconds(at + pause - now)));
+            }
+            _ => _ = self.cx.last_sent.insert(sender, (now, post)),
+        }
+        Ok(())
+    }
+
+    /// A moderator's invitation would be of no use without that.
+    pub(super) fn approve_guest(&mut self, who: AccountId) {
+        if self.room.awaits_approval(who) && self.rank(Role::Moderator).is_ok() {
+            self.approve(&[who]);
+        }
+    }
+
+    fn approve(&mut self, all: &[AccountId]) {
+        let both = |who| [pass(who, &Ids::new()), pass(who, &self.person(who).expulsions())];
+        self.give(all.iter().copied().flat_map(both).collect());
+    }
+
+    fn set_rules(&mut self, rules: &Rules) -> Result<(), Error<E>> {
+        let Rules { entry, recent, slow_mode, max_mentions } = *rules;
+        if slow_mode > Some(MAX_SLOW_MODE)
+            || max_mentions.map(usize::from) > Some(text::MAX_MENTIONS)
+        {
+            return Err(Error::Rule);
+        }
+        if let Some(entry) = entry {
+            if entry != Entry::Open && self.community().entry() == Entry::Open {
+                self.approve_residents(recent);
+            }
+            self.set(Value::Entry(entry));
+        }
+        slow_mode.into_iter().for_each(|it| self.set(Value::SlowMode(whole_seconds(it) as u32)));
+        max_mentions.into_iter().for_each(|it| self.set(Value::MaxMentions(it)));
+        Ok(())
+    }
+
+    /// No record says when somebody first came, so the moderator's node names those who were there, but for the
+    /// `recent` ones. One who has gone is named for the sake of their messages.
+    fn approve_residents(&mut self, recent: Duration) {
+        let room = self.room;
+        let cutoff = if recent.is_zero() { Stamp::MAX } else { self.cx.now.wall - recent };
+        let is_resident = |who: &_| room.presences(*who).any(|it| it.1.version <= cutoff.0);
+        let mut passes = Ids::new();
+        for who in room.people().filter(is_resident) {
+            passes.insert(pass(who, &Ids::new()));
+            let expulsions = self.person(who).expulsions();
+            if !expulsions.is_empty() && room.member(who).is_some() {
+                passes.insert(pass(who, &expulsions));
+            }
+        }
+        self.give(passes);
+    }
+
+    /// Another moderator's may yet be undone, so only the account's own are left out.
+    fn give(&mut self, mut passes: Ids) {
+        passes.retain(|it| !self.community().has_pass_by(self.account.id(), *it));
+        for part in Vec::from_iter(passes).chunks(crate::packet::A_LIST) {
+            self.change(Act::Community(Some(Deed::Approve(part.iter().copied().collect()))));
+        }
+    }
+
+    /// One of that name may exist, and is then made again, since it may yet be undone.
+    fn add_channel(&mut self, name: &str) -> Result<ChannelId, Error<E>> {
+        check_name(name)?;
+        let (community, id) = (self.community(), self.channel_for(name));
+        if community.channel(id).is_none() && community.channels().count() >= MAX_CHANNELS {
+            return Err(Error::TooManyChannels);
+        }
+        self.set(Value::Name(id, name.into()));
+        Ok(id)
+    }
+
+    /// The id that has this name, or would get it.
+    fn channel_for(&self, name: &str) -> ChannelId {
+        let community = self.community();
+        let named = community.channels().filter(|it| it.name == name).map(|it| it.id);
+        let free = ChannelId::candidates(name).filter(|it| community.channel(*it).is_none());
+        named.chain(free).next().expect("there are few channels")
+    }
+
+    fn set(&mut self, value: Value) {
+        let setting = self.community().next_setting(value, self.cx.now.wall);
+        self.change(Act::Community(Some(Deed::Set(setting))));
+    }
+
+    fn community(&self) -> &'a Community {
+        static NONE: Community = Community::NONE;
+        self.room.community().unwrap_or(&NONE)
+    }
+}
+
+fn check_name<E>(name: &str) -> Result<(), Error<E>> {
+    is_channel_name(name).then_some(()).ok_or(Error::ChannelName)
+}
+
+fn whole_seconds(span: Duration) -> u64 {
+    span.as_secs() + u64::from(span.subsec_nanos() > 0)
+}
