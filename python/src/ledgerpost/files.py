@@ -31,6 +31,9 @@ def send_file(
     name: str,
     text: str | None = None,
     preview: bytes | None = None,
+    channel: str | None = None,
+    thread: str | None = None,
+    via: str | None = None,
     on_progress: Callable[[int], object] | None = None,
 ) -> RoomMessage:
     """Sends up to 25 MB. `preview` is a JPEG of at most 64,000 bytes, and `on_progress` hears how many are stored.
@@ -48,7 +51,8 @@ def send_file(
         if on_progress:
             on_progress(min(len(pieces) * PIECE, len(data)))
     file = {"name": name, "pieces": pieces, "preview": upload(preview) if preview else None}
-    return calls.ask(RoomMessage, "send_file", Effect.PORTABLE, room=room, text=text, key=secrets.token_hex(16), **file)
+    post = {"room": room, "text": text, "channel": channel, "thread": thread, "via": via}
+    return calls.ask(RoomMessage, "send_file", Effect.PORTABLE, key=secrets.token_hex(16), **post, **file)
 
 
 def fetch_file(rooms: Rooms, message: RoomMessage, *, on_progress: Callable[[int], object] | None = None) -> bytes:

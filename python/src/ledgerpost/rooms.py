@@ -15,9 +15,11 @@ from .types import (
     Found,
     Me,
     Members,
+    NewCommunity,
     NewUser,
     NewWebhook,
     NotificationSubscription,
+    Report,
     RoomMessage,
     RoomPage,
     SignUpLink,
@@ -26,11 +28,11 @@ from .types import (
 )
 
 
-def sign_up(url: str, code: str, name: str, *, timeout: float = TIMEOUT) -> NewUser:
-    """Makes a user by an operator's code. Their token is never shown again."""
+def sign_up(url: str, code: str, name: str, *, join: str | None = None, timeout: float = TIMEOUT) -> NewUser:
+    """Makes a user by an operator's code, who can `join` by a room's link. Their token is never shown again."""
     route = Route(url, None, timeout)
     try:
-        return Calls(route, PATIENCE).ask(NewUser, "sign_up", Effect.IDEMPOTENT, code=code, name=name)
+        return Calls(route, PATIENCE).ask(NewUser, "sign_up", Effect.IDEMPOTENT, code=code, name=name, join=join)
     finally:
         route.close()
 
@@ -38,8 +40,8 @@ def sign_up(url: str, code: str, name: str, *, timeout: float = TIMEOUT) -> NewU
 class Rooms:
     """A user's account and rooms, through the node at `url`. Threads may share it.
 
-    `room`, `message`, `invitation` and `who` are ids. A call is retried for `patience` seconds, if that is safe. A try
-    is given up once the node has been silent for `timeout` seconds.
+    `room`, `message`, `invitation` and `who` are ids, and `channel` is an id or a name. A call is retried for
+    `patience` seconds, if that is safe. A try is given up once the node has been silent for `timeout` seconds.
     """
 
     def __init__(
@@ -133,14 +135,25 @@ class Rooms:
 
     # Writing
 
-    def send(self, room: str, text: str, *, reply_to: str | None = None, key: str | None = None) -> RoomMessage:
+    def send(
+        self,
+        room: str,
+        text: str,
+        *,
+        reply_to: str | None = None,
+        key: str | None = None,
+        channel: str | None = None,
+        thread: str | None = None,
+        via: str | None = None,
+    ) -> RoomMessage:
         """Returns once three stores hold the message.
 
         Sends with one `key` and text are one message, unless the account is renamed between them.
-        The client's own retries need none.
+        The client's own retries need none. `thread` is a message, and `via` a name to show beside the account's.
         """
         key = secrets.token_hex(16) if key is None else key
-        return self._calls.ask(RoomMessage, "send", Effect.PORTABLE, room=room, text=text, reply_to=reply_to, key=key)
+        label = {"reply_to": reply_to, "channel": channel, "thread": thread, "via": via}
+        return self._calls.ask(RoomMessage, "send", Effect.PORTABLE, room=room, text=text, key=key, **label)
 
     def typing(self, room: str) -> None:
         """Starts the read that a send to a quiet private room would wait for."""
@@ -167,26 +180,36 @@ class Rooms:
         around: str | None = None,
         unread: bool = False,
         partial: bool = False,
+        channel: str | None = None,
+        thread: str | None = None,
     ) -> RoomPage:
         """With none of `before`, `after`, `around` and `unread`, the latest. `partial` accepts what the node has."""
-        start = {"before": before, "after": after, "around": around, "unread": unread}
+        start = {
+            "before": before,
+            "after": after,
+            "around": around,
+            "unread": unread,
+            "channel": channel,
+            "thread": thread,
+        }
         return self._calls.ask(RoomPage, "messages", Effect.NONE, room=room, limit=limit, partial=partial, **start)
 
-    def mark_read(self, room: str, message: str | None = None) -> Unread:
+    def mark_read(self, room: str, message: str | None = None, *, channel: str | None = None) -> Unread:
         """Moves the read mark on, to a message or to the room's end."""
-        return self._calls.ask(Unread, "mark_read", Effect.PORTABLE, room=room, message=message)
+        return self._calls.ask(Unread, "mark_read", Effect.PORTABLE, room=room, message=message, channel=channel)
 
     def search(
         self,
         text: str | None = None,
         *,
         room: str | None = None,
+        channel: str | None = None,
         from_account: str | None = None,
         mentions: bool = False,
         before: int | None = None,
         limit: int = 50,
     ) -> Found:
-        filters = {"text": text, "room": room, "from": from_account, "mentions": mentions}
+        filters = {"text": text, "room": room, "channel": channel, "from": from_account, "mentions": mentions}
         return self._calls.ask(Found, "search", Effect.NONE, before=before, limit=limit, **filters)
 
     def updates(self, after: int | None = None) -> Updates:
@@ -200,8 +223,18 @@ class Rooms:
 
     # Moderation
 
-    def members(self, room: str, *, after: str | None = None) -> Members:
-        return self._calls.ask(Members, "members", Effect.NONE, room=room, after=after)
+    def members(
+        self,
+        room: str,
+        *,
+        after: str | None = None,
+        text: str | None = None,
+        waiting: bool = False,
+        limit: int | None = None,
+    ) -> Members:
+        """`text` is part of a name, or the start of an id. `waiting` gives only those who await approval."""
+        filters = {"text": text, "waiting": waiting or None, "limit": limit}
+        return self._calls.ask(Members, "members", Effect.NONE, room=room, after=after, **filters)
 
     def describe(
         self, room: str, *, name: str | None = None, description: str | None = None, open: bool | None = None
@@ -236,11 +269,75 @@ class Rooms:
         """Deletes all of a person's messages."""
         self._calls.change("purge", room=room, who=who)
 
+    def ban(self, room: str, who: list[str]) -> None:
+        """Bans up to 500, and deletes all their messages."""
+        self._calls.change("ban", room=room, who=who)
+
+    # Communities. A duration is such as `30s` or `1h`.
+
+    def create_community(self, name: str, *, description: str = "", channels: list[str] | None = None) -> NewCommunity:
+        """Keep its `founder_key`, which is never shown again. `channels` are those besides `general`."""
+        fields = {"name": name, "description": description, "channels": channels}
+        return self._calls.ask(NewCommunity, "create_community", Effect.NOT_IDEMPOTENT, **fields)
+
+    def add_channel(self, room: str, name: str, *, announcements: bool = False) -> str:
+        """Returns its id. Only moderators write in one for `announcements`."""
+        fields = {"room": room, "name": name, "announcements": announcements}
+        return self._calls.pick("channel", str, "add_channel", Effect.IDEMPOTENT, **fields)
+
+    def set_channel(
+        self,
+        room: str,
+        channel: str,
+        *,
+        name: str | None = None,
+        announcements: bool | None = None,
+        closed: bool | None = None,
+    ) -> None:
+        """To rename it, give its id: a retry would no longer find its name."""
+        self._calls.change(
+            "set_channel", room=room, channel=channel, name=name, announcements=announcements, closed=closed
+        )
+
+    def set_rules(
+        self,
+        room: str,
+        *,
+        entry: Literal["open", "approval", "closed"] | None = None,
+        recent: str | None = None,
+        slow_mode: str | None = None,
+        max_mentions: int | None = None,
+    ) -> None:
+        """When `entry` stops being open, all members are approved, except those who joined within `recent`."""
+        rules = {"entry": entry, "recent": recent, "slow_mode": slow_mode, "max_mentions": max_mentions}
+        self._calls.change("set_rules", room=room, **rules)
+
+    def approve(self, room: str, who: list[str]) -> None:
+        self._calls.change("approve", room=room, who=who)
+
+    def time_out(self, room: str, who: str, duration: str) -> None:
+        """`0s` ends it."""
+        self._calls.change("time_out", room=room, who=who, duration=duration)
+
+    def report(self, room: str, message: str) -> None:
+        self._calls.change("report", room=room, message=message)
+
+    def reports(self, room: str) -> list[Report]:
+        return self._calls.pick("reports", list[Report], "reports", Effect.NONE, room=room)
+
+    def dismiss(self, room: str, message: str) -> None:
+        """Ends the reports of a message, and keeps it."""
+        self._calls.change("dismiss", room=room, message=message)
+
+    def add_hook(self, room: str, name: str, *, channel: str | None = None) -> str:
+        """Returns a secret path on the node, which takes Slack's JSON. `revoke_device` with its name ends it."""
+        return self._calls.pick("path", str, "add_hook", Effect.NOT_IDEMPOTENT, room=room, name=name, channel=channel)
+
     # Notifications
 
-    def notify(self, room: str, level: Literal["all", "mentions", "none"]) -> None:
+    def notify(self, room: str, level: Literal["all", "mentions", "none"], *, channel: str | None = None) -> None:
         """Sets which of a room's messages notify."""
-        self._calls.change("notify", room=room, level=level)
+        self._calls.change("notify", room=room, level=level, channel=channel)
 
     def add_webhook(self, url: str) -> NewWebhook:
         """Has the user's notifications posted to `url`. Keep the `secret` for `verify_webhook`."""
@@ -263,8 +360,10 @@ class Rooms:
 
     # The admin's calls
 
-    def sign_up_link(self, *, uses: int = 1, expires_in: str | None = None) -> SignUpLink:
-        return self._calls.ask(SignUpLink, "sign_up_link", Effect.NOT_IDEMPOTENT, uses=uses, expires_in=expires_in)
+    def sign_up_link(self, *, uses: int = 1, expires_in: str | None = None, join: str | None = None) -> SignUpLink:
+        """With a room's link to `join`, its `link` also leads there."""
+        fields = {"uses": uses, "expires_in": expires_in, "join": join}
+        return self._calls.ask(SignUpLink, "sign_up_link", Effect.NOT_IDEMPOTENT, **fields)
 
     def close_sign_ups(self) -> None:
         self._calls.change("close_sign_ups")

@@ -55,8 +55,40 @@ class Unread(Struct):
     mentions: int
 
 
+class ChannelUnread(Unread):
+    id: str
+
+
 class RoomUnread(Unread):
     room: str
+    channels: list[ChannelUnread] = field(default_factory=list)
+
+
+class Channel(ChannelUnread):
+    name: str
+    announcements: bool
+    closed: bool
+    notify: str
+
+
+class Community(Struct):
+    """`slow_mode` is in seconds. `waiting` and `timed_out_until` are about you, and only moderators have `reports`."""
+
+    founder: str
+    entry: str
+    slow_mode: int
+    max_mentions: int
+    waiting: bool
+    timed_out_until: datetime | None
+    reports: int
+    channels: list[Channel]
+
+
+class NewCommunity(Struct):
+    """`founder_key` is an account's export, which outranks all owners."""
+
+    room: str
+    founder_key: str
 
 
 class Room(Unread):
@@ -74,6 +106,7 @@ class Room(Unread):
     notify: str | None = None
     left: bool = False
     peer_absent: bool = False
+    community: Community | None = None
 
 
 class Invitation(Struct, rename={"from_account": "from"}):
@@ -143,6 +176,19 @@ class RoomMessage(Struct):
     mentions_me: bool
     reply_to: Quote | None
     reactions: list[Reaction]
+    channel: str = "00000000"
+    #: The root of the thread that it is in, and how many messages its own thread has.
+    thread: Quote | None = None
+    replies: int = 0
+    #: A name that the sender gave. Show it beside `name`, and never in its place.
+    via: str | None = None
+    #: The rule of its community that it breaks. Show it collapsed.
+    folded: str | None = None
+
+
+class Report(Struct):
+    message: RoomMessage
+    by: list[str]
 
 
 class RoomPage(Struct):
@@ -200,6 +246,8 @@ class Member(Struct):
     name: str | None
     mention: str | None
     role: str | None
+    waiting: bool = False
+    timed_out_until: datetime | None = None
 
 
 class Members(Struct):
@@ -213,11 +261,15 @@ class Members(Struct):
 class SignUpLink(Struct):
     code: str
     expires_at: datetime
+    #: To put after `http://NODE/`. A node of 0.4.0 gives none.
+    link: str | None = None
 
 
 class NewUser(Struct):
     user: str
     token: str
+    #: The room that they have joined, if that was asked for and worked.
+    room: str | None = None
 
 
 class NewWebhook(Struct):
