@@ -66,6 +66,7 @@ def start(*arguments: str) -> int:
 @dataclass
 class Node:
     name: str
+    id: str
     api: str
     token: str
     pid: int

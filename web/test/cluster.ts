@@ -14,8 +14,6 @@ export const BINARY =
   process.env.LEDGERPOST ?? join(import.meta.dirname, "../../target/debug/ledgerpost");
 /** Far longer than anything takes: a test waits for a result, and never judges its speed. */
 export const PATIENCE_MS = 90_000;
-/** Twice as long as a node may take to notice a partition's file. */
-const CUT_DELAY_MS = 100;
 
 export interface Node extends Endpoint {
   url: string;
@@ -98,7 +96,6 @@ export async function startCluster(...options: string[]) {
     async partition(node: Node, meanwhile: () => Promise<unknown>) {
       execFileSync(BINARY, ["cluster", "partition", "--dir", dir, node.name]);
       try {
-        await sleep(CUT_DELAY_MS);
         await meanwhile();
       } finally {
         execFileSync(BINARY, ["cluster", "heal", "--dir", dir]);

@@ -43,6 +43,9 @@ pub struct Impairment {
 }
 
 impl Impairment {
+    /// How stale a node's list of [blocked](Self::blocked) peers may be.
+    pub const REREAD: Duration = Duration::from_millis(50);
+
     /// Whether it does more than block peers.
     pub(crate) fn shapes_packets(&self) -> bool {
         !(self.rtt + self.jitter).is_zero() || self.loss_percent > 0.0 || self.bottleneck.is_some()

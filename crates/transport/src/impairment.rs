@@ -13,8 +13,6 @@ use base::{Bucket, Instant, Rate};
 use super::wire::Datagram;
 use crate::Impairment;
 
-/// How stale the list of blocked peers may be.
-const REREAD: Duration = Duration::from_millis(50);
 /// Packets past this many on their way are lost.
 const MAX_DELAYED: usize = 1 << 16;
 
@@ -146,7 +144,7 @@ impl Impairer {
         let Some(path) = self.config.blocked.as_ref().filter(|_| now >= self.reread_at) else {
             return;
         };
-        self.reread_at = now + REREAD;
+        self.reread_at = now + Impairment::REREAD;
         self.blocked_to.clear();
         self.blocked_from.clear();
         for line in std::fs::read_to_string(path).unwrap_or_default().lines() {

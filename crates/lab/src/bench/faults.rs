@@ -43,7 +43,7 @@ impl Faults<'_> {
 
         self.announce(outage, outage.during.start, &format!("{:?}", outage.kind)).await;
         if outage.kind == FaultKind::Partition {
-            cluster.borrow().manifest().partition(&victims)?;
+            cluster.borrow().manifest().begin_partition(&victims)?;
             return self.heal(outage, &victims).await.map(Some);
         }
         for &node in &victims {

@@ -84,8 +84,16 @@ impl Manifest {
     }
 
     /// Drops every packet between the nodes of `side` and the rest. Earlier cuts remain. The cut
-    /// is a file that each of those nodes watches, so it outlasts their restarts.
+    /// is a file that each of those nodes watches, so it outlasts their restarts. It holds once this returns.
     pub fn partition(&self, side: &[usize]) -> Result<()> {
+        self.begin_partition(side)?;
+        // A node also ends the turn that it is in.
+        std::thread::sleep(2 * node::Impairment::REREAD);
+        Ok(())
+    }
+
+    /// The same without the wait, so packets pass for a moment longer.
+    pub fn begin_partition(&self, side: &[usize]) -> Result<()> {
         self.separate(side, (0..self.nodes.len()).filter(|index| !side.contains(index)))
     }
 
