@@ -1677,7 +1677,7 @@ paths:
       summary: List the nodes at which this token works. One that has siblings refuses while it hears no neighbour.
       responses:
         "200":
-          description: With this node. The list is empty if it has no siblings, and for the admin token.
+          description: With this node. The list is empty if it has no siblings, and for the admin token, which has the node read what siblings have changed.
           content:
             application/json:
               schema:

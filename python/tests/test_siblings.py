@@ -15,6 +15,7 @@ store, _, _, first, second = start_cluster("siblings", nodes=5)
 for verb, node in ("secret", first), ("add", second):
     command = [PROGRAM, "sibling", verb, str(FOLDER / "secret"), "--url", node.api, "--config", node.config]
     subprocess.check_output(command)
+assert second.id in subprocess.check_output([PROGRAM, "sibling", "list", "--config", first.config], text=True)
 
 
 def texts(updates: Iterator[Updates]) -> Iterator[str | None]:
@@ -51,9 +52,11 @@ class Siblings(TestCase):
         with fault(first), Client(store.api, store.token, patience=PATIENCE) as other:
             other.publish(self.room, "theirs")
             self.assertEqual(take(stream, 1)[0].text, "theirs")
+            self.assertEqual([it.text for it in client.history(self.room).messages], ["before", "theirs"])
             client.publish(self.room, "ours")
             self.rooms.send(self.room, "meanwhile")
-            self.assertEqual((take(stream, 1)[0].text, take(updates, 1)), ("ours", ["meanwhile"]))
+            (ours,) = take(stream, 1)
+            self.assertEqual((ours.text, ours.origin, take(updates, 1)), ("ours", second.id, ["meanwhile"]))
         self.assertEqual([it.text for it in self.rooms.messages(self.room).messages], ["before", "meanwhile"])
 
     def test_a_user_goes_on_when_her_node_is_killed(self) -> None:

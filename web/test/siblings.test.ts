@@ -19,6 +19,7 @@ const sibling = (node: Node, ...words: string[]) =>
 function addSecond(name: string) {
   sibling(first, "secret", join(cluster.dir, name), "--url", first.url);
   sibling(second, "add", join(cluster.dir, name), "--url", second.url);
+  assert(sibling(first, "list").includes(second.id));
 }
 addSecond("secret");
 const FAULTS = { killed: "crash", paused: "pause", "cut off": "partition" } as const;

@@ -39,7 +39,10 @@ impl Header {
 /// Where else the caller's token works.
 pub async fn list(State(Api(chat)): State<Api>, session: Session) -> Result<Json<Siblings>> {
     let (service, mut siblings) = (&chat.service, Vec::new());
-    if !session.user.is_admin {
+    if session.user.is_admin {
+        // The status then lists one that has just been added. If the log is out of reach, it lists those known.
+        _ = service.users.await_news().await;
+    } else {
         service.check_touch().await?;
         siblings = service.users.siblings().addresses();
     }

@@ -72,7 +72,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             (json!({ "added": url }), "This node now serves its siblings' users.".into())
         }
         Action::List => {
-            let status = target.endpoint()?.status().await?;
+            let status = fresh_status(&target.endpoint()?).await?;
             if format.json {
                 return print::json(&json!({ "siblings": status.siblings }));
             }
@@ -84,7 +84,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         }
         Action::Remove { node } => {
             let endpoint = target.endpoint()?;
-            let mut named = endpoint.status().await?.siblings;
+            let mut named = fresh_status(&endpoint).await?.siblings;
             named.retain(|it| !node.is_empty() && it.node.to_string().starts_with(&node));
             let [Sibling { node, .. }] = named[..] else {
                 bail!(
@@ -100,6 +100,12 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         }
     };
     if format.json { print::json(&done) } else { Ok(say!("{text}")?) }
+}
+
+/// A node hears of a new sibling a moment after that was added. The first call has it read its log.
+async fn fresh_status(endpoint: &client::Endpoint) -> Result<client::Status, Error> {
+    _ = endpoint.siblings().await;
+    endpoint.status().await
 }
 
 /// The endpoint is made anew for each try, since a node takes another token while it reads its users.

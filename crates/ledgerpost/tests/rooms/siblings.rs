@@ -37,6 +37,10 @@ pub async fn siblings(settings: &[&str]) -> (Cluster, TempDir, [Member; 3]) {
     for node in &nodes[1..] {
         add(node, &file).await.unwrap();
     }
+    for node in &nodes {
+        let listed = run(node, &["sibling", "list"]).await.unwrap();
+        assert!(nodes.iter().all(|it| listed.contains(&it.id.to_string())), "{listed}");
+    }
     (cluster, dir, nodes)
 }
 
