@@ -9,7 +9,7 @@
 | Rerun those that miss | It hides the faults that show only sometimes. |
 | **A pattern for each case's last line; a fifth of the open ones may miss** | Chosen. A broken driver or a missing program makes many miss at once. A mended case must pass. If its set-up loses a race that its row names, it is set up again, up to six times in all. At first that was a miss too, and `removal_in_a_partition` missed in most runs. |
 
-**Cost.** A single open case can rot, and CI only lists it. `--strict` finds those.
+**Cost.** A single open case can rot, and CI only lists it, unless it crashes. `--strict` finds those.
 
 **Wrong guess:** that nearly all cases only wait, so that eight can share four cores. About 25 need the cores, and the two on sign-ups got through only 770 and 1,930 of their 3,500 steps. Hence the weights. Those two were short of syncs too, and now keep their data in memory.
 

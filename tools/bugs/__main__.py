@@ -16,7 +16,7 @@ from textwrap import indent
 
 from . import sandbox
 from .lanes import side_by_side
-from .table import HERE, Case, Outcome, State, failures, first_fair, last_line, load
+from .table import HERE, Case, Outcome, State, failures, first_fair, last_line, load, why
 
 
 def arguments() -> argparse.Namespace:
@@ -53,6 +53,7 @@ def main() -> int:
     stop = threading.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: stop.set())
+    endings: dict[Case, str] = {}
 
     def run(case: Case, cores: Sequence[int]) -> Outcome:
         if stop.is_set():
@@ -67,16 +68,17 @@ def main() -> int:
         outcome = case.judge(status, output)
         is_expected = case.expects(outcome)
         said = last_line(output)[:300] if is_expected and not args.verbose else output.strip()[-4000:]
-        report = f"{'ok' if is_expected else 'UNEXPECTED'} {case.name} ({case.state.value}) {outcome.value}"
-        report += f"{', and was stopped' if status is None else ''} after {time.monotonic() - began:.0f} s"
-        print(f"{report}\n{indent(said, '    ')}\n", end="", flush=True)
+        report = case.report(outcome, status, time.monotonic() - began)
+        print(f"{'ok' if is_expected else 'UNEXPECTED'} {report}\n{indent(said, '    ')}\n", end="", flush=True)
+        endings[case] = f"{report}\n{indent(why(output), '    ')}"
         return outcome
 
     outcomes = side_by_side(cases, sorted(os.sched_getaffinity(0)), lambda *it: first_fair(partial(run, *it)))
     failed = failures(outcomes, args.strict)
-    for case, outcome in outcomes.items():
-        if not case.expects(outcome):
-            print("FAILED" if case in failed else "missed", f"{case.name} ({case.state.value}) {outcome.value}")
+    # A long log is often cut to its end.
+    for case in sorted(endings, key=failed.__contains__):
+        if not case.expects(outcomes[case]):
+            print("FAILED" if case in failed else "missed", endings[case])
     counts = Counter(outcomes.values())
     passed, showed = counts[Outcome.PASSED], counts[Outcome.SHOWED]
     not_reached = len(cases) - passed - showed

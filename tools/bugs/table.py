@@ -21,6 +21,7 @@ class Outcome(Enum):
     PASSED = "passed"
     SHOWED = "showed its bug"
     NOT_REACHED = "was not reached"
+    CRASHED = "crashed"
     UNLUCKY = "lost the race that it needs"
 
 
@@ -54,7 +55,13 @@ class Case:
             return Outcome.SHOWED
         if status is not None and self.unlucky and re.match(f"set-up: ({self.unlucky})", figure):
             return Outcome.UNLUCKY
-        return Outcome.NOT_REACHED
+        has_raised = "Traceback (most recent call last)" in output and not figure.startswith("set-up")
+        is_crash = status is not None and (has_raised or status not in (1, 2))
+        return Outcome.CRASHED if is_crash else Outcome.NOT_REACHED
+
+    def report(self, outcome: Outcome, status: int | None, seconds: float) -> str:
+        ending = {0: "", 1: "", None: ", and was stopped"}.get(status, f" with status {status}")
+        return f"{self.name} ({self.state.value}) {outcome.value}{ending} after {seconds:.0f} s"
 
     def expects(self, outcome: Outcome) -> bool:
         match self.state:
@@ -75,6 +82,13 @@ def last_line(output: str) -> str:
     return output.strip().rpartition("\n")[2]
 
 
+def why(output: str) -> str:
+    """The last line, after where the script itself raised an error, or else after the line before."""
+    *earlier, last = output.strip().splitlines() or ["it printed nothing"]
+    places = [it for it in earlier if re.match(r'\s*File ".*/cases/', it)]
+    return "\n".join(it.strip()[:280] for it in [*(places or earlier)[-1:], last])
+
+
 def load() -> list[Case]:
     rows = tomllib.loads((HERE / "cases.toml").read_text())
     return [Case(name, **{**row, "state": State(row["state"])}) for name, row in rows.items()]
@@ -83,10 +97,10 @@ def load() -> list[Case]:
 def failures(outcomes: dict[Case, Outcome], is_strict: bool) -> list[Case]:
     """The cases that fail the run.
 
-    A mended case must pass. An open one can lose a race in any way, which is a miss. More than one in five means that
-    the drivers or the table are out of date.
+    A mended case must pass, and none may crash. An open one can lose a race, which is a miss. More than one in five
+    means that the drivers or the table are out of date.
     """
     unexpected = [it for it in outcomes if not it.expects(outcomes[it])]
-    misses = [it for it in unexpected if it.state is not State.MENDED]
+    misses = [it for it in unexpected if it.state is not State.MENDED and outcomes[it] is not Outcome.CRASHED]
     allowed = 0 if is_strict else sum(it.state is not State.MENDED for it in outcomes) // 5
     return [it for it in unexpected if it not in misses or len(misses) > allowed]

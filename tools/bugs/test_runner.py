@@ -12,7 +12,12 @@ from pathlib import Path
 
 from . import sandbox
 from .lanes import CAPACITY, side_by_side
-from .table import HERE, Case, Outcome, State, failures, first_fair, load
+from .table import HERE, Case, Outcome, State, failures, first_fair, load, why
+
+TRACEBACK = """Traceback (most recent call last):
+  File "/bugs/cases/it.py", line 3
+  File "/lib/json.py", line 9
+"""
 
 
 def case(state: State, name: str = "case", weight: int = 1) -> Case:
@@ -30,9 +35,11 @@ class Verdicts(unittest.TestCase):
             (1, "started\n3 messages were lost\n", Outcome.SHOWED),
             (1, "the nodes did not become ready\n", Outcome.NOT_REACHED),
             (1, "set-up: messages were lost before the fault\n", Outcome.NOT_REACHED),
-            (1, "0 messages were lost\nTraceback:\nKeyError: 'id'\n", Outcome.NOT_REACHED),
+            (1, f"0 messages were lost\n{TRACEBACK}KeyError: 'id'\n", Outcome.CRASHED),
+            (1, f"{TRACEBACK}OSError: in a thread\nset-up: no room\n", Outcome.NOT_REACHED),
+            (2, "set-up: the relay is not ready\n", Outcome.NOT_REACHED),
             (1, "set-up: no calls crossed\n", Outcome.UNLUCKY),
-            (137, "0 messages were lost\n", Outcome.NOT_REACHED),
+            (137, "0 messages were lost\n", Outcome.CRASHED),
             (None, "3 messages were lost\n", Outcome.NOT_REACHED),
             (1, "", Outcome.NOT_REACHED),
         ]:
@@ -42,7 +49,18 @@ class Verdicts(unittest.TestCase):
         mended = case(State.MENDED)
         others = {case(State.MENDED, str(number)): Outcome.PASSED for number in range(100)}
         failing = [it for it in Outcome if failures({**others, mended: it}, is_strict=False)]
-        self.assertEqual(failing, [Outcome.SHOWED, Outcome.NOT_REACHED, Outcome.UNLUCKY])
+        self.assertEqual(failing, [Outcome.SHOWED, Outcome.NOT_REACHED, Outcome.CRASHED, Outcome.UNLUCKY])
+
+    def test_an_open_case_must_not_crash(self) -> None:
+        others = {case(State.OPEN, str(number)): Outcome.SHOWED for number in range(100)}
+        for state in State.OPEN, State.SOMETIMES:
+            failing = [it for it in Outcome if failures({**others, case(state): it}, is_strict=False)]
+            self.assertEqual(failing, [Outcome.CRASHED])
+
+    def test_two_lines_say_why_a_case_has_failed(self) -> None:
+        self.assertEqual(why(f"{TRACEBACK}KeyError\n"), 'File "/bugs/cases/it.py", line 3\nKeyError')
+        self.assertEqual(why("one\ntwo\nset-up: no room\n"), "two\nset-up: no room")
+        self.assertEqual(why(""), "it printed nothing")
 
     def test_only_a_lost_race_is_run_again_and_not_for_ever(self) -> None:
         for outcome in Outcome:
@@ -52,7 +70,7 @@ class Verdicts(unittest.TestCase):
 
     def test_a_bug_that_shows_sometimes_need_only_be_reached(self) -> None:
         failing = [it for it in Outcome if failures({case(State.SOMETIMES): it}, is_strict=True)]
-        self.assertEqual(failing, [Outcome.NOT_REACHED, Outcome.UNLUCKY])
+        self.assertEqual(failing, [Outcome.NOT_REACHED, Outcome.CRASHED, Outcome.UNLUCKY])
 
     def test_one_open_case_in_five_may_miss_unless_the_run_is_strict(self) -> None:
         cases = [case(State.OPEN, str(number)) for number in range(5)]

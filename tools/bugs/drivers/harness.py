@@ -221,14 +221,15 @@ class Cluster:
 def cluster(flags):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped at the time limit"))
     with tempfile.TemporaryDirectory() as scratch:
-        folder, net = Path(scratch) / "net", None
-        launcher = subprocess.Popen(
-            [binary(), "cluster", "up", "--dir", folder, *flags.split()],
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
+        folder, said, net = Path(scratch) / "net", Path(scratch) / "errors", None
+        with said.open("w") as errors:
+            command = [binary(), "cluster", "up", "--dir", folder, *flags.split()]
+            launcher = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=errors)
         try:
-            need(within(40, (folder / "cluster.json").exists), "the cluster was not ready in 40 s")
+            # It has a time limit for each node, and stores join at about one a second.
+            while not (folder / "cluster.json").exists():
+                need(launcher.poll() is None, f"set-up: cluster up: {' '.join(said.read_text().split())[-300:]}")
+                time.sleep(0.1)
             net = Cluster(folder)
             yield net
         finally:
