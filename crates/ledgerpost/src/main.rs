@@ -1,5 +1,12 @@
 //! The command line. Each subcommand lives in a module of its own.
 
+/// Takes the place of the standard macro, which aborts the program if standard error is on a full disk.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($argument)*)))
+    };
+}
+
 mod allocator;
 mod bench;
 mod cluster;
