@@ -3,6 +3,8 @@
 //! Syncing a file keeps its bytes, but not its name: that is part of its folder, whose own name is
 //! part of the folder above.
 
+pub mod memory;
+
 use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};

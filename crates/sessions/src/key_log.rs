@@ -37,7 +37,7 @@ use super::clock::{self, RETRY_WINDOW};
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
 use super::producers::{Claim, Number, ProducerId, Producers, Row};
 use super::refused;
-use super::runs::Runs;
+use super::runs::{Extent, Note, Runs};
 use super::switch::Switch;
 use crate::Config;
 
@@ -53,6 +53,7 @@ const ALL: Digest = shortened([0xff; 16]);
 const DOUBT: Duration = Duration::from_secs(2);
 /// A file takes records for this long. Old files and keys are removed as often.
 const FILE_SPAN: Duration = Duration::from_secs(30);
+const FILE_LIFE: Duration = RETRY_WINDOW.saturating_add(FILE_SPAN);
 /// The most publishes that wait for the disk.
 const MAX_QUEUED: usize = 8192;
 
@@ -99,17 +100,23 @@ struct Queued {
 }
 
 impl Keys {
-    pub fn open(folder: PathBuf, config: &Config, switch: Arc<Switch>) -> anyhow::Result<Self> {
+    pub fn open(
+        folder: PathBuf,
+        node: NodeId,
+        config: &Config,
+        switch: Arc<Switch>,
+    ) -> anyhow::Result<Self> {
         let now = clock::now();
-        let Loaded { table, producers, written, running, is_whole } = load(&folder, now)
+        let Loaded { table, producers, written, running, extent } = load(&folder, now)
             .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let started = (now.instant, running);
-        let keys = Self::new((table, producers, Runs::begin(&folder, is_whole)), config, queue);
+        let note = Note::begin(&folder, node, extent, running.saturating_sub(FILE_LIFE));
+        let keys = Self::new((table, producers, note.runs.clone()), config, queue);
         let (table, producers) = (keys.table.clone(), keys.producers.clone());
-        let (runs, fault) = (keys.runs.clone(), keys.fault.clone());
+        let fault = keys.fault.clone();
         let writer =
-            Writer { folder, file: None, written, started, table, producers, runs, switch, fault };
+            Writer { folder, file: None, written, started, table, producers, note, switch, fault };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
         Ok(keys)
     }
@@ -187,7 +194,7 @@ impl Keys {
         producers.claim(now, number, sequence, |after| match sequence.first_run {
             Some(run) if !self.runs.has(run) => Err(invalid(
                 "this node cannot tell whether an earlier try was stored, since that went to \
-                 another node, or this one's data has been lost or restored",
+                 another node, or this one's machine has restarted, or its data has been lost or restored",
             )),
             _ if is_full => Err(too_many()),
             _ => Ok(time(after)),
@@ -245,13 +252,13 @@ type Written = VecDeque<(Instant, PathBuf)>;
 struct Writer {
     folder: PathBuf,
     /// The file being written, and when it was created.
-    file: Option<(File, Now)>,
+    file: Option<(File, Now, Created)>,
     written: Written,
     /// When this run began, and the running time then.
     started: (Instant, Duration),
     table: Arc<Mutex<KeyTable>>,
     producers: Arc<Mutex<Producers>>,
-    runs: Runs,
+    note: Note,
     switch: Arc<Switch>,
     fault: Fault,
 }
@@ -279,8 +286,9 @@ impl Writer {
     }
 
     fn remove_old(&mut self, now: Instant) {
-        let is_old = |(created, _): &mut (Instant, _)| now - *created > RETRY_WINDOW + FILE_SPAN;
+        let is_old = |(created, _): &mut (Instant, _)| now - *created > FILE_LIFE;
         while let Some((_, path)) = self.written.pop_front_if(is_old) {
+            self.note.change(|it| _ = Created::of(&path).map(|file| it.remove(&file.name())));
             remove(&path);
         }
     }
@@ -307,23 +315,26 @@ impl Writer {
     /// After an error the next call starts a new file, so a torn record ends its own.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let now = clock::now();
-        let current = self.file.take().filter(|&(_, then)| {
+        let current = self.file.take().filter(|&(_, then, _)| {
             now.instant - then.instant < FILE_SPAN && !clock::has_stepped(then, now)
         });
         let write = |mut file: &File| file.write_all(bytes).and_then(|()| file.sync_data());
-        self.file = Some(match current {
+        let (.., created) = self.file.insert(match current {
             Some(current) => write(&current.0).map(|()| current)?,
             None => {
                 let running = self.started.1 + (now.instant - self.started.0);
-                let path = Created { running, wall: now.wall }.path(&self.folder);
+                let created = Created { running, wall: now.wall };
+                let path = created.path(&self.folder);
                 let file = File::create_new(&path)?;
                 // A full disk would otherwise get a file for each refusal.
-                let begun = self.runs.add_log(&path, &file).and_then(|()| write(&file));
+                let begun = write(&file).and_then(|()| durable::sync_name(&path));
                 begun.inspect_err(|_| remove(&path))?;
                 self.written.push_back((now.instant, path));
-                (file, now)
+                (file, now, created)
             }
         });
+        self.note
+            .change(|it| *it.entry(created.name()).or_default() += (bytes.len() / RECORD) as u64);
         *self.fault.lock() = None;
         Ok(())
     }
@@ -339,6 +350,10 @@ struct Created {
 }
 
 impl Created {
+    fn name(self) -> (Duration, Stamp) {
+        (Duration::from_micros(self.running.as_micros() as u64), self.wall)
+    }
+
     fn path(self, folder: &Path) -> PathBuf {
         folder.join(format!("{}-{}.{EXTENSION}", self.wall.0, self.running.as_micros()))
     }
@@ -359,30 +374,29 @@ struct Loaded {
     /// The running time to go on from. What passed after the last file was begun counts as no time, so a
     /// key may live longer than it must, and never shorter.
     running: Duration,
-    /// No record is damaged, except at the end of a file, as by a power cut.
-    is_whole: bool,
+    extent: Extent,
 }
 
 fn load(folder: &Path, now: Now) -> io::Result<Loaded> {
     durable::create_folder(folder)?;
     let (mut table, mut written, files) = (KeyTable::default(), Written::new(), files(folder)?);
-    let (mut producers, mut is_whole) = (Producers::default(), true);
+    let (mut producers, mut extent) = (Producers::default(), Extent::new());
     let running = files.last().map_or(Duration::ZERO, |it| it.0.running);
     for (created, path) in files {
         let age = running - created.running;
-        if age > RETRY_WINDOW + FILE_SPAN {
+        if age > FILE_LIFE {
             remove(&path);
             continue;
         }
         let is_old = path.extension().is_some_and(|it| it == OLD_EXTENSION);
         let size = if is_old { OLD_RECORD } else { RECORD };
-        let mut is_torn = false;
+        let (sound, mut is_torn) = (extent.entry(created.name()).or_default(), false);
         for record in fs::read(&path)?.chunks_exact(size).map(decode) {
             let Some((key, sent_at, digest)) = record else {
                 is_torn = true;
                 continue;
             };
-            is_whole &= !is_torn;
+            *sound += u64::from(!is_torn);
             if sent_at.0 & NUMBERED != 0 {
                 producers.load(now.instant, decode_row(key, sent_at, digest));
                 continue;
@@ -404,7 +418,7 @@ fn load(folder: &Path, now: Now) -> io::Result<Loaded> {
         }
         written.push_back((now.instant, path));
     }
-    Ok(Loaded { table, producers, written, running: running + Duration::from_micros(1), is_whole })
+    Ok(Loaded { table, producers, written, running: running + Duration::from_micros(1), extent })
 }
 
 /// A file that stays is passed over by its age at the next start.
@@ -472,12 +486,12 @@ mod tests {
     use super::*;
 
     fn empty() -> (KeyTable, Producers, Runs) {
-        let runs = Runs::begin(tempfile::tempdir().unwrap().path(), true);
-        (KeyTable::default(), Producers::default(), runs)
+        let note = Note::begin(Path::new(""), NodeId([1; 32]), Extent::new(), Duration::ZERO);
+        (KeyTable::default(), Producers::default(), note.runs)
     }
 
     #[test]
-    fn a_log_is_whole_with_a_torn_end_and_not_with_a_hole() {
+    fn a_file_counts_only_up_to_a_damaged_record_though_all_others_are_loaded() {
         let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         let row = |number| Row {
             number: Number(ProducerId([1; 8]), number),
@@ -485,7 +499,7 @@ mod tests {
             sent_at: now.wall,
             may_have_left: number == 1,
         };
-        for (damaged, is_whole) in [(2, true), (1, false)] {
+        for damaged in [2, 1] {
             let folder = tempfile::tempdir().unwrap();
             let mut records = [1, 2, 3].map(|number| encode_row(&row(number)));
             let (key, time, numbers) = decode(&records[damaged]).unwrap();
@@ -494,7 +508,8 @@ mod tests {
             let path = Created { running: Duration::ZERO, wall: now.wall }.path(folder.path());
             fs::write(path, records.concat()).unwrap();
             let loaded = load(folder.path(), now).unwrap();
-            assert_eq!((loaded.is_whole, loaded.producers.count()), (is_whole, 3));
+            let sound = Vec::from_iter(loaded.extent.into_values());
+            assert_eq!((sound, loaded.producers.count()), (vec![damaged as u64], 3));
         }
     }
 

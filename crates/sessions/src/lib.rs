@@ -166,7 +166,12 @@ impl Service {
             blocked,
             hub: Hub::new(switch.clone(), trails.clone(), shown),
             trails,
-            keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
+            keys: Keys::open(
+                host.data.join(KEYS_FOLDER),
+                host.identity.id(),
+                config,
+                switch.clone(),
+            )?,
             switch,
             activity: Mutex::default(),
             bill,

@@ -1,55 +1,41 @@
 //! The runs of this node whose tries are all in its log.
 //!
 //! A retry names the run that greeted its first try. If the log lacks the publish, that shows that no try has
-//! left, but only for a run in this list: not after the folder was lost, restored or damaged, or on another node.
+//! left, but only for a run in this list.
 //!
-//! A backup can be from the middle of a run. So the list is made anew with each file of the log, and counts only
-//! if neither is a copy. A disk that was rolled back whole still looks like one that lost power.
+//! No file can show that it is the latest. So the list is in shared memory, with how far the log has come, and counts
+//! only if the folder has all of that. It outlasts a crash, and not a restart of the machine.
 
-use std::ffi::OsString;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
-use std::path::Path;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use durable::Birth;
-use serde::{Deserialize, Serialize};
+use base::{NodeId, Stamp, codec};
+use durable::memory;
 
-const FILE: &str = "runs";
 /// A node that starts more often within the time for retries refuses some of those.
-const MAX_KEPT: usize = 256;
+const MAX_KEPT: usize = 128;
 
 /// Newest first.
 #[derive(Clone)]
 pub struct Runs(Vec<u64>);
 
-#[derive(Serialize, Deserialize)]
-struct Saved {
-    own: Birth,
-    /// The file of the log that was being written.
-    log: Option<(OsString, Birth)>,
-    runs: Vec<u64>,
+/// How many sound records each file of the log begins with, by the two times in its name.
+pub type Extent = BTreeMap<(Duration, Stamp), u64>;
+
+/// Keeps the list for the next run. If it cannot, that costs only refusals.
+pub struct Note {
+    pub runs: Runs,
+    extent: Extent,
+    path: Option<PathBuf>,
+    file: Option<File>,
 }
 
 impl Runs {
-    /// A node must start on a full disk. If the list cannot be read or saved, that costs only refusals.
-    pub fn begin(folder: &Path, is_log_whole: bool) -> Self {
-        let earlier = earlier(folder).filter(|_| is_log_whole).unwrap_or_default();
-        // JavaScript's numbers hold it.
-        let own = RandomState::new().hash_one(0) >> 11;
-        let runs = Self([own].into_iter().chain(earlier).take(MAX_KEPT).collect());
-        if let Err(error) = runs.save(folder, None) {
-            tracing::warn!(%error, "after a restart, some retries from this run will be refused");
-        }
-        runs
-    }
-
-    /// Call before anything is written to a new file of the log. It makes that file's name durable too.
-    pub fn add_log(&self, path: &Path, file: &File) -> io::Result<()> {
-        let birth = Birth::of(&file.metadata()?);
-        self.save(durable::folder_of(path), path.file_name().map(|name| (name.into(), birth)))
-    }
-
     pub fn own(&self) -> u64 {
         self.0[0]
     }
@@ -57,58 +43,88 @@ impl Runs {
     pub fn has(&self, run: u64) -> bool {
         self.0.contains(&run)
     }
+}
 
-    fn save(&self, folder: &Path, log: Option<(OsString, Birth)>) -> io::Result<()> {
-        durable::replace(&folder.join(FILE), |file| {
-            let own = Birth::of(&file.metadata()?);
-            file.write_all(&base::codec::encode(&Saved { own, log, runs: self.0.clone() }))
-        })
+impl Note {
+    /// Begins a run on the log in `folder`, which has this `extent`. Files from before `since` are too old to matter.
+    pub fn begin(folder: &Path, node: NodeId, extent: Extent, since: Duration) -> Self {
+        let path = path(folder, node);
+        let earlier = path.as_ref().and_then(|path| {
+            let ((runs, noted), _): ((Vec<u64>, Extent), _) =
+                codec::decode_prefix(&memory::take(path)?).ok()?;
+            let mut noted = noted.range((since, Stamp(0))..);
+            noted.all(|(file, count)| extent.get(file) >= Some(count)).then_some(runs)
+        });
+        // JavaScript's numbers hold it.
+        let own = RandomState::new().hash_one(0) >> 11;
+        let runs = [own].into_iter().chain(earlier.into_iter().flatten()).take(MAX_KEPT);
+        let mut note = Self { runs: Runs(runs.collect()), extent, path, file: None };
+        if let Err(error) = note.write() {
+            tracing::warn!(%error, "after a restart, some retries from this run will be refused");
+        }
+        note
+    }
+
+    /// Call before a try leaves whose record is new, and before a file is removed.
+    pub fn change(&mut self, change: impl FnOnce(&mut Extent)) {
+        change(&mut self.extent);
+        _ = self.write();
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let path =
+            self.path.as_ref().ok_or_else(|| io::Error::other("there is no shared memory"))?;
+        let bytes = codec::encode(&(&self.runs.0, &self.extent));
+        let file = self.file.take().map_or_else(|| memory::create(path), Ok)?;
+        // One that is behind would vouch for a backup.
+        file.write_all_at(&bytes, 0).inspect_err(|_| _ = fs::remove_file(path))?;
+        self.file = Some(file);
+        Ok(())
     }
 }
 
-fn earlier(folder: &Path) -> Option<Vec<u64>> {
-    let path = folder.join(FILE);
-    let Saved { own, log, runs } = base::codec::decode(&fs::read(&path).ok()?).ok()?;
-    // The file of a node that has been idle is removed for its age.
-    let is_copy = |(name, birth): (OsString, Birth)| {
-        let path = folder.join(name);
-        path.exists() && !birth.is_at(&path)
-    };
-    (own.is_at(&path) && !log.is_some_and(is_copy)).then_some(runs)
+/// Containers that share their memory may have different nodes' folders at one path.
+fn path(folder: &Path, node: NodeId) -> Option<PathBuf> {
+    let mut name = blake3::Hasher::new();
+    name.update(&node.0).update(folder.canonicalize().ok()?.as_os_str().as_encoded_bytes());
+    memory::path(&format!("runs-{:.32}", name.finalize().to_hex()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Whether a run counts after its next start, if a backup was taken in it and `then` happened.
-    fn counts(then: impl FnOnce(&Path, &Runs, &[u8])) -> bool {
+    const NODE: NodeId = NodeId([1; 32]);
+
+    fn extent(counts: &[u64]) -> Extent {
+        (0..).map(|number| (Duration::ZERO, Stamp(number))).zip(counts.iter().copied()).collect()
+    }
+
+    /// Whether a run that wrote two files counts after `then`, at a start that finds these `counts`.
+    fn counts(then: impl FnOnce(&Path), counts: &[u64], since: Duration) -> bool {
         let folder = tempfile::tempdir().unwrap();
-        let runs = Runs::begin(folder.path(), true);
-        add_log(&runs, &folder.path().join("1"));
-        then(folder.path(), &runs, &fs::read(folder.path().join(FILE)).unwrap());
-        Runs::begin(folder.path(), true).has(runs.own())
-    }
-
-    fn add_log(runs: &Runs, path: &Path) {
-        runs.add_log(path, &File::create_new(path).unwrap()).unwrap();
-    }
-
-    #[test]
-    fn a_run_counts_after_a_crash_and_once_its_log_has_aged_away() {
-        assert!(counts(|_, _, _| {}));
-        assert!(counts(|folder, runs, _| add_log(runs, &folder.join("2"))));
-        assert!(counts(|folder, _, _| fs::remove_file(folder.join("1")).unwrap()));
+        let mut note = Note::begin(folder.path(), NODE, extent(&[1]), Duration::ZERO);
+        note.change(|it| *it = extent(&[2, 3]));
+        then(note.path.as_ref().unwrap());
+        let start = || Note::begin(folder.path(), NODE, extent(counts), since);
+        let [next, later] = [start(), start()].map(|it| it.runs.has(note.runs.own()));
+        assert_eq!(next, later);
+        fs::remove_file(note.path.unwrap()).unwrap();
+        next
     }
 
     #[test]
-    fn a_run_does_not_count_once_a_backup_from_its_middle_is_restored() {
-        assert!(!counts(|it, _, backup| durable::write_private(&it.join(FILE), backup).unwrap()));
-        // As by a tool that leaves unchanged files alone.
-        assert!(!counts(|it, _, _| durable::write_private(&it.join("1"), &[]).unwrap()));
-        assert!(!counts(|folder, runs, backup| {
-            add_log(runs, &folder.join("2"));
-            fs::write(folder.join(FILE), backup).unwrap();
-        }));
+    fn a_run_counts_only_if_the_log_has_all_that_it_wrote() {
+        assert!(counts(|_| {}, &[2, 3], Duration::ZERO));
+        assert!(counts(|_| {}, &[2, 4, 1], Duration::ZERO));
+        assert!(counts(|_| {}, &[], Duration::MAX));
+        for restored in [&[][..], &[2], &[2, 2], &[1, 3]] {
+            assert!(!counts(|_| {}, restored, Duration::ZERO), "{restored:?}");
+        }
+    }
+
+    #[test]
+    fn no_run_counts_once_the_machine_has_restarted() {
+        assert!(!counts(|note| fs::remove_file(note).unwrap(), &[2, 3], Duration::ZERO));
     }
 }

@@ -3,7 +3,6 @@
 //! A key that was made minutes ago on this machine has no log. A note in shared memory says so, which is in no
 //! backup, and which the first start uses up. And an admin who has the node's files can show the *pass*.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -59,13 +58,7 @@ pub fn vouch_for_new_key(home: &Path, identity: &Identity) -> io::Result<PathBuf
 /// Whether something has [vouched](vouch_for_new_key) for it since its last start.
 pub fn is_new_key(home: &Path, identity: &Identity) -> bool {
     let take = || {
-        let note = note_path(home, identity).ok()?;
-        // Anybody can put a file in shared memory.
-        note.symlink_metadata()
-            .ok()
-            .filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
-        let written = fs::read(&note).ok()?;
-        fs::remove_file(note).ok()?;
+        let written = durable::memory::take(&note_path(home, identity).ok()?)?;
         Some(i64::from_le_bytes(written.try_into().ok()?))
     };
     take().is_some_and(|written| (0..=NOTE_LIFE).contains(&uptime().saturating_sub(written)))

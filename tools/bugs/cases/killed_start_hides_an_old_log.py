@@ -17,7 +17,7 @@ from losses_net import CONTROL, TOPICS, copy, demand_no_hole
 
 
 def kill_as_it_starts(store):
-    (note,) = store.notes
+    (note,) = (it for it in store.notes if "-runs-" not in it.name)
     old, deadline = note.read_bytes(), time.monotonic() + 30
     store.start()
     while True:

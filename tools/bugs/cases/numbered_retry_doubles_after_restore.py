@@ -2,6 +2,7 @@
 
 The backup is taken while the node runs, and its copy takes the data folder's place.
 --in-place: the backup's files are written over the node's, which looks like a disk that was rolled back whole.
+--power-cut: the node loses its shared memory too.
 --control: nothing is restored.
 """
 
@@ -31,7 +32,7 @@ async def run() -> bool:
         await node.backup()
         first_run, answer = await publish(node, 2)
         need(answer["type"] == "published", f"set-up: the first try got {answer}")
-        await node.kill()
+        await node.kill(power="--power-cut" in sys.argv)
         if "--in-place" in sys.argv and "--control" not in sys.argv:
             shutil.copytree(node.home / "old", node.data, dirs_exist_ok=True)
         elif "--control" not in sys.argv:

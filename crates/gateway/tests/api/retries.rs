@@ -71,21 +71,24 @@ async fn a_retry_is_refused_once_the_log_of_its_first_try_is_lost_or_restored() 
     for is_restored in [false, true] {
         let mut node = Node::start();
         let folder = node.home.path().join("data/idempotency");
-        let copy = std::fs::read(folder.join("runs")).unwrap();
-        node.restart();
         let (mut socket, run) = connect(&node).await;
         socket.ask(&numbered(1, 1, None, None)).await;
+        let files = || std::fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        let backup = Vec::from_iter(files().map(|it| (std::fs::read(&it).unwrap(), it)));
+        socket.ask(&numbered(2, 2, None, None)).await;
         node.stop();
-        std::fs::remove_dir_all(&folder).unwrap();
         if is_restored {
-            std::fs::create_dir(&folder).unwrap();
-            std::fs::write(folder.join("runs"), copy).unwrap();
+            // Each file keeps its inode, as when a disk is rolled back.
+            files().for_each(|it| std::fs::write(it, []).unwrap());
+            backup.into_iter().for_each(|(bytes, it)| std::fs::write(it, bytes).unwrap());
+        } else {
+            std::fs::remove_dir_all(&folder).unwrap();
         }
         node.restart();
         let (mut socket, _) = connect(&node).await;
-        assert_eq!(socket.ask(&numbered(1, 1, None, Some(&run))).await["error"], "invalid");
-        assert_eq!(socket.ask(&numbered(2, 2, None, None)).await["type"], "published");
-        assert_eq!(history(&node).await, ["1", "2"]);
+        assert_eq!(socket.ask(&numbered(2, 2, None, Some(&run))).await["error"], "invalid");
+        assert_eq!(socket.ask(&numbered(3, 3, None, None)).await["type"], "published");
+        assert_eq!(history(&node).await, ["1", "2", "3"]);
     }
 }
 

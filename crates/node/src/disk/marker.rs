@@ -9,15 +9,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, lchown};
+use std::os::unix::fs::{FileExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::{Stamp, codec, short_hash};
+use durable::memory::{self, FOLDER as MEMORY};
 use replica::Intact;
-use rustix::fs::{FsWord, statfs};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
@@ -25,8 +25,6 @@ use super::state::Version;
 use transport::clock::uptime;
 
 const FILE: &str = "stopped";
-const MEMORY: &str = "/dev/shm";
-const TMPFS: FsWord = 0x0102_1994;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -206,18 +204,16 @@ fn write_marker(path: &Path, note: &Note) -> io::Result<()> {
     File::create_new(path)?.write_all(&note.encode())
 }
 
-/// `None` unless a note there is sure to end with the page cache.
 fn memory_path(data: &Path) -> Option<PathBuf> {
-    statfs(MEMORY).ok().filter(|it| it.f_type == TMPFS)?;
     // Containers that share their memory may have different nodes' folders at one path.
     let node = fs::read(data.join(super::label::NODE)).unwrap_or_default();
     let data = data.canonicalize().ok()?;
     let hash = short_hash(&[&node, data.as_os_str().as_encoded_bytes()].concat());
-    Some(Path::new(MEMORY).join(format!("ledgerpost-{:032x}", u128::from_be_bytes(hash))))
+    memory::path(&format!("{:032x}", u128::from_be_bytes(hash)))
 }
 
 fn create(path: &Path) -> Option<File> {
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path).ok()?;
+    let file = memory::create(path).ok()?;
     file.try_lock().is_ok().then_some(file)
 }
 
