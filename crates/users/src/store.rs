@@ -2,7 +2,7 @@
 //!
 //! The file is open only for one transaction. Whatever else has changed it meanwhile, be that a command, a
 //! restore or a deletion, the node takes in its rows and adds those that it lacks. It removes only the key
-//! of an account that has moved.
+//! of an account that has moved, and its seed.
 
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};

@@ -319,7 +319,14 @@ impl Users {
         profile.burst = profile.burst.or(profile.rate);
         let Profile { name, rate, burst, quota } = profile.clone();
         let user = Record::User(Person { id, name, rate, burst, is_filed_by_name: false });
-        Ok([user].into_iter().chain(first_quota(id, quota, clock::wall_clock())).collect())
+        // A sign-up that is retried may have its seed already.
+        let lacks_seed = log.is_shared() && log.setting(Subject::AccountSeed, id).is_none();
+        let seed = lacks_seed.then(|| accounts::new_seed(log, id));
+        Ok(seed
+            .into_iter()
+            .chain([user])
+            .chain(first_quota(id, quota, clock::wall_clock()))
+            .collect())
     }
 
     /// Waits for the disk.

@@ -64,6 +64,8 @@ struct View {
     moves: BTreeMap<Id, BTreeMap<Stay, AccountId>>,
     /// The records of those, which are not among `accounts`.
     erased: BTreeSet<(Id, Account)>,
+    /// The versions of [`Subject::AccountSeed`] that have been replaced.
+    spent_seeds: BTreeSet<(Id, (Stamp, Vec<u8>))>,
     settings: BTreeMap<Subject, BTreeMap<Id, (Stamp, Vec<u8>)>>,
 }
 
@@ -236,13 +238,18 @@ impl Log {
         self.view.moves.iter().flat_map(|(user, all)| all.values().map(|it| (*user, *it)))
     }
 
-    pub fn count_moves(&self, user: Id) -> usize {
-        self.view.moves.get(&user).map_or(0, BTreeMap::len)
+    pub fn has_moved(&self, user: Id, account: AccountId) -> bool {
+        self.view.moves.get(&user).is_some_and(|all| all.values().any(|it| *it == account))
     }
 
     /// The records that no file is to keep.
     pub fn erased(&self) -> impl Iterator<Item = Vec<u8>> {
-        self.view.erased.iter().map(|&(user, account)| Record::Account { user, account }.encode())
+        let accounts =
+            self.view.erased.iter().map(|&(user, account)| Record::Account { user, account });
+        let seeds = self.view.spent_seeds.iter().cloned().map(|(id, (version, value))| {
+            Record::Setting { subject: Subject::AccountSeed, id, version, value }
+        });
+        accounts.chain(seeds).map(|it| it.encode())
     }
 
     pub fn has_accounts(&self) -> bool {
@@ -316,7 +323,13 @@ impl View {
             }
             Record::Setting { subject, id, version, value } => {
                 let kept = self.settings.entry(subject).or_default().entry(id).or_default();
-                *kept = (version, value).max(std::mem::take(kept));
+                let mut other = (version, value);
+                if other > *kept {
+                    std::mem::swap(kept, &mut other);
+                }
+                if subject == Subject::AccountSeed && !other.1.is_empty() && other != *kept {
+                    self.spent_seeds.insert((id, other));
+                }
             }
         }
     }

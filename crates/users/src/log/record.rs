@@ -171,6 +171,9 @@ pub enum Subject {
     Confirmation,
     /// By the node's key. A new version closes its sign-up links, though the copy may lack their series.
     LinksClosed,
+    /// By the user's id: the seed of the account that she gets while she has none, so that siblings which make it at
+    /// once make the same. A move replaces it, and no file keeps one that was replaced.
+    AccountSeed,
 }
 
 impl Record {

@@ -81,14 +81,8 @@ impl Key {
         self
     }
 
-    /// The key of a user's first account, so that two siblings which make it at once make the same. After so
-    /// many `moves` of theirs to other nodes, it is another.
-    pub fn first_account(&self, user: Id, moves: usize) -> Identity {
-        let key = self.secret.derive("ledgerpost users' first account");
-        Identity::from_seed(blake3::keyed_hash(&key, &codec::encode(&(user, moves))).into())
-    }
-
-    /// The same for the seed of the key of Web Push. Its first bit is clear, so that it is a scalar of P-256.
+    /// The seed of the first key of Web Push, so that siblings which make that at once make the same. Its first bit is
+    /// clear, so that it is a scalar of P-256.
     pub fn push_seed(&self) -> [u8; 32] {
         let mut seed = self.secret.derive("ledgerpost users' push key");
         seed[0] &= 0x7f;

@@ -9,7 +9,7 @@ use rooms::{AccountId, Stay};
 
 use super::{Users, charge};
 use crate::User;
-use crate::log::{ADMIN, Account, Id, Record, Subject};
+use crate::log::{ADMIN, Account, Id, Log, Record, Subject};
 
 impl Users {
     /// The account to serve, of each user who has one.
@@ -34,9 +34,10 @@ impl Users {
 
     /// Among siblings, the key for a user's first account. Those that make one at once get the same.
     pub fn shared_key(&self, user: &User) -> Option<Identity> {
-        let replica = &self.state.lock().replica;
-        let moves = replica.log.count_moves(user.id);
-        replica.log.is_shared().then(|| replica.keys[0].first_account(user.id, moves))
+        let log = &self.state.lock().replica.log;
+        let (_, seed) = log.setting(Subject::AccountSeed, user.id)?;
+        let key = Identity::from_seed(seed.try_into().ok()?);
+        (!log.has_moved(user.id, AccountId::of(&key))).then_some(key)
     }
 
     /// The same for the seed of the key of Web Push.
@@ -73,7 +74,14 @@ impl Users {
     /// Erases the key of an account that has moved to another node. That holds at once, even if the disk fails.
     pub fn give_up_account(&self, id: AccountId) {
         let state = &mut *self.state.lock();
-        state.replica.log.move_away(id).iter().for_each(|record| state.replica.add(record));
+        let (log, moves) = (&state.replica.log, state.replica.log.move_away(id));
+        let needs_seed =
+            |user| log.is_shared() || log.setting(Subject::AccountSeed, user).is_some();
+        let seeds = Vec::from_iter(moves.iter().filter_map(|it| match *it {
+            Record::Moved { user, .. } if needs_seed(user) => Some(new_seed(log, user)),
+            _ => None,
+        }));
+        seeds.iter().chain(&moves).for_each(|record| state.replica.add(record));
         self.keep(state, Duration::MAX);
     }
 
@@ -137,6 +145,11 @@ impl Users {
     pub fn end_settings(&self, ids: Vec<Id>) {
         self.end(&mut self.state.lock(), ids);
     }
+}
+
+/// See [`Subject::AccountSeed`]. It goes into the log before the record that calls for it.
+pub(super) fn new_seed(log: &Log, user: Id) -> Record {
+    log.change(Subject::AccountSeed, user, crate::random::<32>().into(), clock::wall_clock())
 }
 
 fn record(user: &User, key: &Identity, rank: u32) -> Record {

@@ -7,9 +7,10 @@ use std::time::Duration;
 use base::NodeId;
 use client::{Code, Endpoint, Refusal, invalid};
 
+use super::accounts::new_seed;
 use super::network::PATIENCE;
 use super::{State, Users, live};
-use crate::log::{Key, Record, Replica, Sibling};
+use crate::log::{ADMIN, Id, Key, Record, Replica, Sibling, Subject};
 use crate::trust::uptime;
 
 const MAX_SIBLINGS: usize = 8;
@@ -176,7 +177,14 @@ impl Users {
         let sibling = Sibling { since: clock::wall_clock(), node: state.node, url };
         let listed = Record::Sibling { id: client::Id(crate::random()), sibling };
         let ends = own.into_iter().map(|(id, _)| Record::End(id));
-        self.add(state, &Vec::from_iter([listed].into_iter().chain(ends)))
+        let log = &state.replica.log;
+        let users = log.users_after("").map(|it| it.id).chain([ADMIN]);
+        let lacks_seed = |user: &Id| {
+            log.account(*user).is_none() && log.setting(Subject::AccountSeed, *user).is_none()
+        };
+        let seeds = users.filter(lacks_seed).map(|user| new_seed(log, user));
+        let records = Vec::from_iter(seeds.chain([listed]).chain(ends));
+        self.add(state, &records)
     }
 
     /// An empty copy of the log that `key` is of, to be read and [joined](Self::join).

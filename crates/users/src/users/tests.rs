@@ -109,6 +109,31 @@ fn files_that_are_older_than_the_network_remembers_admit_nobody_until_they_are_c
 }
 
 #[test]
+fn siblings_keep_nothing_that_gives_the_key_of_an_account_that_has_moved() {
+    let home = tempfile::tempdir().unwrap();
+    let users = open(home.path());
+    read_nothing(&users, Duration::ZERO);
+    let early = add(&users, "early");
+    assert!(users.shared_key(&early).is_none());
+    users.enlist(Some("https://a.example".into())).unwrap();
+    let (file, backup) = (home.path().join(USERS_FILE), home.path().join("backup"));
+    let has = |seed: [u8; 32]| fs::read(&file).unwrap().windows(32).any(|it| it == seed);
+    for user in [early, add(&users, "late")] {
+        let key = users.shared_key(&user).unwrap();
+        users.add_account(&user, &key).unwrap();
+        fs::copy(&file, &backup).unwrap();
+        assert!(has(key.seed()));
+        users.give_up_account(rooms::AccountId::of(&key));
+        let next = users.shared_key(&user).unwrap().seed();
+        assert!(next != key.seed() && has(next) && !has(key.seed()));
+        fs::rename(&backup, &file).unwrap();
+        users.keep(&mut users.state.lock(), Duration::ZERO);
+        assert!(has(next) && !has(key.seed()));
+        assert_eq!(open(home.path()).shared_key(&user).unwrap().seed(), next);
+    }
+}
+
+#[test]
 fn a_revoked_device_stays_out_of_a_new_node_that_gets_only_the_database() {
     let [home, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let users = open(home.path());
