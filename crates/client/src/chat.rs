@@ -47,7 +47,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Endpoint {
     /// Makes one of the calls in `docs/rooms.md`: an object with its fields, and its name as `type`.
-    /// It is repeated only through a sibling that takes over, and only if that is safe.
+    /// It is repeated only among siblings, and only if that is safe.
     /// After an error a write has had no effect, unless [`Error::may_have_stored`].
     pub async fn chat<T: DeserializeOwned>(&self, call: &impl Serialize) -> Result<T, Error> {
         let mut call = serde_json::to_value(call).map_err(Error::protocol)?;
@@ -56,7 +56,7 @@ impl Endpoint {
         }
         let is_harmless = HARMLESS.contains(&name(&call));
         let is_portable = is_harmless || call["key"].is_string() || name(&call) == "mark_read";
-        let (first, began) = (self.route.current(), Instant::now());
+        let began = Instant::now();
         let (mut backoff, mut is_in_doubt) = (Backoff::default(), false);
         let answer = loop {
             let error = match self.try_chat(&self.route.current(), Request::builder(), &call).await
@@ -66,7 +66,7 @@ impl Endpoint {
             };
             is_in_doubt |= error.may_have_stored() && !is_harmless;
             let may_repeat = may_pass_soon(&error) && (is_portable || !is_in_doubt);
-            if !may_repeat || !self.route.has_left(&first) || began.elapsed() >= place::PATIENCE {
+            if !may_repeat || !self.route.has_siblings() || began.elapsed() >= place::PATIENCE {
                 let is_told = !is_in_doubt || error.may_have_stored();
                 return Err(if is_told { error } else { error.unconfirmed() });
             }

@@ -61,6 +61,10 @@ impl Route {
         self.state().current.clone()
     }
 
+    pub fn has_siblings(&self) -> bool {
+        !self.state().siblings.is_empty()
+    }
+
     pub fn has_left(&self, place: &Place) -> bool {
         self.state().current.url != place.url
     }

@@ -1,8 +1,10 @@
 //! The Rust client and the command line, when their node fails and has siblings.
 
-use client::{Client, Start};
+use client::{Client, Endpoint, Start};
 use lab::cluster::Cluster;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 
 use crate::siblings::siblings;
 use crate::support::*;
@@ -42,6 +44,39 @@ async fn a_user_goes_on(fault: impl FnOnce(&mut Cluster)) {
     eventually(all, async || texts(json!({ "type": "messages", "room": room })).await).await;
     let news = texts(json!({ "type": "updates", "after": updates["cursor"] })).await;
     assert!(news.ends_with(&all.map(String::from)[1..]), "{news:?}");
+}
+
+/// As a sibling that was just rebuilt: it passes every probe, and refuses a call until it has the account.
+#[tokio::test]
+async fn a_call_is_repeated_while_a_sibling_that_answers_is_still_loading() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let sibling = [format!("{url}/sibling")];
+    let serve = async {
+        let mut refusals = 2;
+        loop {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let (mut head, mut body) = (String::new(), "{}");
+            while !head.ends_with("\r\n\r\n") && socket.read_line(&mut head).await.unwrap() > 0 {}
+            if head.starts_with("POST") {
+                socket.read_until(b'}', &mut Vec::new()).await.unwrap();
+                if refusals > 0 {
+                    (refusals, body) =
+                        (refusals - 1, r#"{"error":"unavailable","message":"loading"}"#);
+                }
+            }
+            let (status, length) = (if body == "{}" { 200 } else { 503 }, body.len());
+            let head = format!("HTTP/1.1 {status} X\r\ncontent-length: {length}\r\n");
+            let head = head + "content-type: application/json\r\n\r\n";
+            _ = socket.write_all((head + body).as_bytes()).await;
+        }
+    };
+    let ask = async {
+        let (alone, call) = (Endpoint::new(&url, "token").unwrap(), json!({ "type": "me" }));
+        alone.chat::<Value>(&call).await.unwrap_err();
+        alone.with_siblings(&sibling, |_| {}).chat::<Value>(&call).await.unwrap();
+    };
+    tokio::select! { () = serve => {}, () = ask => {} }
 }
 
 #[tokio::test]
