@@ -291,6 +291,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A node stamps after the latest message that it has shown](a-reply-before-its-question.md)
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
 - [The node stamps, clients number their publishes, and no try is called void](the-node-stamps.md)
+- [Only memory vouches that a publish never came](memory-vouches-for-a-run.md)
 - [A client moves to the sibling that answers](a-client-moves-to-who-answers.md)
 - [A hold for a sender's predecessor was built, and taken back](the-reader-holds-a-sender.md)
 - [A cursor speaks for one try of a message](a-cursor-speaks-for-one-try.md)
@@ -309,6 +310,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Users are records of one log, which the network has too](the-users-log.md)
 - [Several nodes serve the same users](siblings.md)
 - [A retry through a sibling is one message](a-retry-through-a-sibling.md)
+- [A user's first account has a random seed, which a move erases](a-seed-for-each-user.md)
 - [The node orders certificates, and metrics have their own token](certificates-and-metrics.md)
 
 ## Clients
@@ -681,6 +683,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Only a store that remembers a loss can end it](only-who-remembers-a-loss-can-end-it.md)
 - [Overloaded keepers are called unreachable](overloaded-keepers-are-called-unreachable.md)
 - [Set-ups that needed luck](set-ups-that-needed-luck.md)
+- [Failures of CI that came from set-ups](failures-that-came-from-set-ups.md)
+- [A node aborted when it could not print why it stopped](an-error-that-cannot-be-printed.md)
 - [Streams behind full lines were late, and lost nothing](streams-behind-full-lines.md)
 - [Two commands that set up one folder at once](two-commands-in-one-folder.md)
 - [A log that went back counts once](a-mended-loss-counts-once.md)

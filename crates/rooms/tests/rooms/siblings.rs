@@ -1,6 +1,7 @@
 //! One account on several nodes, between which its clients move.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rooms::record::Content;
 use rooms::*;
@@ -187,6 +188,33 @@ fn siblings_share_one_presence_which_outlasts_its_node() {
         }
         assert_eq!(presences(&world, c.node, room, a), 1);
     }
+}
+
+/// Whether a send is acknowledged and lost so long after a leave, through a sibling whose streams are late.
+fn loses_a_send_after_a_leave(kind: Kind, pause: Duration) -> bool {
+    let (mut world, room, [a, b, c], bob) = garden(1, kind);
+    world.say(b, room, "before");
+    world.nodes[b.node].lag = 30 * SECOND;
+    world.act(a, room, Action::Leave);
+    world.run(pause);
+    let is_sent = world.try_to(b, room, send("after")).is_ok();
+    world.run(120 * SECOND);
+    assert_eq!(world.names(bob, room), ["Bob"]);
+    assert!([a, b, c].iter().all(|it| world.account(*it).rooms.is_empty()));
+    is_sent && !world.texts(bob, room).contains(&"after")
+}
+
+#[test]
+fn no_send_is_acknowledged_and_lost_five_seconds_after_a_leave_through_a_sibling() {
+    assert_eq!(KINDS.map(|kind| loses_a_send_after_a_leave(kind, FRESH)), [false; 2]);
+}
+
+/// A leave is a removal, and voids what it has not seen. See journal/a-second-look-at-known-losses.md.
+#[test]
+#[should_panic(expected = "it is lost")]
+fn no_send_is_acknowledged_and_lost_just_after_a_leave_through_a_sibling() {
+    assert!(!loses_a_send_after_a_leave(Kind::Public, Duration::ZERO));
+    assert!(!loses_a_send_after_a_leave(Kind::Private, Duration::ZERO), "it is lost");
 }
 
 #[test]
