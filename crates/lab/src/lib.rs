@@ -4,4 +4,5 @@ pub mod bench;
 pub mod cluster;
 pub mod community;
 pub mod fleet;
+pub mod rooms;
 mod sample;

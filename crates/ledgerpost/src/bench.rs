@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use lab::bench::Options;
 use lab::cluster::{Cores, Setting};
+use lab::rooms::Following;
 
 use crate::resize::Resize;
 
@@ -45,6 +46,11 @@ pub struct Args {
     /// The build that the nodes run, instead of this one.
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
+    /// Has the users of rooms poll for updates, as they must with release 0.4.0.
+    // Off by default. It lets a build that cannot push be timed, and gains nothing else. Turn it on with
+    // `--program`. See journal/fast-rooms.md.
+    #[arg(long)]
+    long_poll: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -58,6 +64,12 @@ pub fn run(args: Args) -> Result<()> {
             ensure!(options.record.is_none(), "--record does not apply to a community");
             workload.network.cells = args.cells.or(workload.network.cells);
             let report = lab::community::run(&workload, &options)?;
+            (report.render(args.json), report.violations)
+        } else if let Some(mut workload) = args.resize.load_rooms(&args.workload)? {
+            ensure!(options.record.is_none(), "--record does not apply to rooms");
+            workload.network.cells = args.cells.or(workload.network.cells);
+            let following = if args.long_poll { Following::LongPoll } else { Following::Pushed };
+            let report = lab::rooms::run(&workload, following, &options)?;
             (report.render(args.json), report.violations)
         } else {
             let mut workload = args.resize.load(&args.workload)?;

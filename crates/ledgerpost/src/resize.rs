@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use checker::workload::Workload;
-use lab::community;
+use lab::{community, rooms};
 
 #[derive(clap::Args)]
 pub struct Resize {
@@ -29,6 +29,15 @@ impl Resize {
         workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
         workload.validate()?;
         Ok(workload)
+    }
+
+    /// `None` if the file has no rooms.
+    pub fn load_rooms(&self, path: &Path) -> Result<Option<rooms::Workload>> {
+        let Some(mut workload) = rooms::Workload::load(path)? else { return Ok(None) };
+        ensure!(self.nodes.is_none(), "--nodes does not apply to rooms");
+        workload.rooms.messages_per_s = self.rate.unwrap_or(workload.rooms.messages_per_s);
+        workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
+        Ok(Some(workload))
     }
 
     /// `None` if the file is no community's.
