@@ -47,6 +47,8 @@ pub const GROUP: usize = 5;
 
 /// A map whose order of iteration depends only on the calls made to it, so that a seed replays.
 pub type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
+/// The quick hash of [`Map`], for a table whose order nothing depends on.
+pub type Hasher = foldhash::fast::RandomState;
 /// The set that goes with [`Map`].
 pub type Set<K> = indexmap::IndexSet<K, foldhash::fast::RandomState>;
 

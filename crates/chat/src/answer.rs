@@ -190,10 +190,10 @@ pub struct Found {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Updates {
-    pub messages: Vec<Message>,
+pub struct Updates<Messages = Vec<Message>, Reactions = Vec<Reacted>> {
+    pub messages: Messages,
     pub edited: Vec<Message>,
-    pub reactions: Vec<Reacted>,
+    pub reactions: Reactions,
     /// In place of those two, after a [login](crate::Login).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub asides: Vec<Aside>,
@@ -290,7 +290,7 @@ pub struct Device {
     pub expires_at: Option<String>,
 }
 
-impl Updates {
+impl<Messages, Reactions> Updates<Messages, Reactions> {
     pub fn is_empty(&self) -> bool {
         // Any post also brings its room's counts.
         self.unread.is_empty() && !self.me

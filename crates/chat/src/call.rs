@@ -384,7 +384,7 @@ pub enum Call {
     /// Likewise: `updates` for a client that would take a room's history for live messages.
     #[command(skip)]
     #[serde(skip)]
-    LiveUpdates { after: Number, login: Arc<Login>, unfinished: Option<Unfinished> },
+    LiveUpdates { after: Number, login: Arc<Login>, unfinished: Option<Unfinished>, wait: bool },
     /// What adding a webhook or a push subscription comes to, once its address has been judged.
     #[command(skip)]
     #[serde(skip)]
@@ -522,6 +522,18 @@ impl Call {
     pub(super) fn size(&self) -> usize {
         let is_piece = matches!(self, Self::Download { .. } | Self::Preview { .. });
         base::codec::encoded_len(self) + if is_piece { 2 * rooms::file::MAX_PIECE } else { 0 }
+    }
+
+    /// The same call from a later `cursor`, if it is one that waits for updates.
+    pub(super) fn wait_after(&self, cursor: Number) -> Option<Self> {
+        let mut call = self.clone();
+        let (Self::Updates { after: Some(after), wait: true, .. }
+        | Self::LiveUpdates { after, wait: true, .. }) = &mut call
+        else {
+            return None;
+        };
+        *after = cursor;
+        Some(call)
     }
 
     pub fn only_reads(&self) -> bool {

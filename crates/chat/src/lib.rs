@@ -11,6 +11,7 @@
 //! | `front/` | what a call does outside the engine, the pieces of files, and the thread |
 //! | `engine/` | whose turn it is, and what goes from one part to another |
 //! | `updates` | all that is new after a cursor |
+//! | `encoded` | a message as JSON, made once for all its readers |
 //! | `unread/` | read marks, and the counts after them |
 //! | `search` | the searches that wait and run |
 //! | `notifications/` | Web Push and webhooks |
@@ -36,6 +37,7 @@ mod call;
 mod channel_marks;
 mod damage;
 mod edits;
+mod encoded;
 mod engine;
 mod failure;
 mod front;
@@ -65,5 +67,5 @@ pub use engine::{Engine, Errand, Setup};
 pub use front::{Caller, Chat};
 pub use host::{Host, Task};
 pub use names::{find, handle};
-pub use reply::Answer;
+pub use reply::{Answer, Json};
 pub use words::lines;

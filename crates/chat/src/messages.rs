@@ -3,11 +3,11 @@
 //! A removal or a backlog can concern millions of posts, so they are reviewed or placed in the room's turns.
 //! Until that is done the room is *busy*: it takes in nothing, and calls that would show it wait.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use base::Stamp;
+use base::{Map, Stamp};
 use chat_store::record_copy::{self, RecordCopy};
 use chat_store::timeline::{Kept, Room, Timeline};
 use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, Saved, Scope};
@@ -24,8 +24,10 @@ pub struct Messages {
     /// The rooms whose backlogs are being placed.
     placing: BTreeSet<RoomId>,
     /// The timeline's numbers at which these last changed, if they have since the start.
-    room_changes: HashMap<RoomId, Number>,
-    account_changes: HashMap<AccountId, Number>,
+    room_changes: Map<RoomId, Number>,
+    account_changes: Map<AccountId, Number>,
+    /// The latest of the rooms'.
+    pub last_room_change: Option<Number>,
     /// The time of this start, or the latest before it if the clock has gone back.
     started: Stamp,
 }
@@ -56,7 +58,7 @@ impl Messages {
                 timeline.inherit(*room)?;
             }
         }
-        let (placing, room_changes, account_changes) = Default::default();
+        let (placing, room_changes, account_changes, last_room_change) = Default::default();
         let channel_marks = ChannelMarks::load(&timeline.database)?;
         Ok(Self {
             record_copy,
@@ -65,6 +67,7 @@ impl Messages {
             placing,
             room_changes,
             account_changes,
+            last_room_change,
             started,
         })
     }
@@ -98,7 +101,7 @@ impl Messages {
     }
 
     pub fn note_room_change(&mut self, room: RoomId) {
-        self.room_changes.insert(room, self.timeline.next_number());
+        self.room_changes.insert(room, *self.last_room_change.insert(self.timeline.next_number()));
         self.timeline.news.insert(room);
     }
 

@@ -2,25 +2,54 @@
 
 use std::sync::Arc;
 
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
+use rooms::Number;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::oneshot;
 use users::{Lease, User};
 
 use crate::call::Call;
 
-/// Roughly the memory of a JSON value in an object, beside its text.
-const A_VALUE: usize = 96;
 /// An answer of this size is given whatever its user holds.
 const SMALL: usize = 16 << 10;
+/// Room for an answer with a message.
+const USUAL: usize = 1 << 10;
 
-pub type Answer = (Result<Value, Refusal>, Option<Lease>);
+pub type Answer = (Result<Json, Refusal>, Option<Lease>);
+
+/// An answer, as text.
+pub struct Json {
+    pub text: String,
+    /// For updates: their cursor, and whether there are more.
+    pub(crate) cursor: Option<(Number, bool)>,
+}
+
+impl Json {
+    pub fn new(answer: &impl Serialize) -> Self {
+        let mut bytes = Vec::with_capacity(USUAL);
+        serde_json::to_writer(&mut bytes, answer).expect("an answer is JSON");
+        bytes.shrink_to(USUAL);
+        Self { text: String::from_utf8(bytes).expect("JSON is text"), cursor: None }
+    }
+
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, Refusal> {
+        serde_json::from_str(&self.text).map_err(invalid)
+    }
+}
+
+impl From<Value> for Json {
+    fn from(value: Value) -> Self {
+        Self::new(&value)
+    }
+}
 
 pub struct Reply {
     sender: oneshot::Sender<Answer>,
     user: Option<Arc<User>>,
     only_reads: bool,
-    _call_memory: Option<Arc<Lease>>,
+    call_memory: Option<Arc<Lease>>,
 }
 
 impl Reply {
@@ -30,7 +59,7 @@ impl Reply {
         call_memory: Option<Arc<Lease>>,
     ) -> (Self, oneshot::Receiver<Answer>) {
         let (sender, receiver) = oneshot::channel();
-        (Self { sender, user, only_reads: call.only_reads(), _call_memory: call_memory }, receiver)
+        (Self { sender, user, only_reads: call.only_reads(), call_memory }, receiver)
     }
 
     /// Whether its client has been told that it failed, or has left.
@@ -38,10 +67,16 @@ impl Reply {
         self.sender.is_closed()
     }
 
+    /// From now on the call counts only for as long as its client waits.
+    pub fn release_call(&mut self) {
+        self.call_memory = None;
+    }
+
     /// Many calls may have been admitted while their answers took nothing, so a read is judged again.
-    pub fn send(self, mut result: Result<Value, Refusal>) {
-        let (mut memory, bytes) =
-            (self.user.map(|it| it.in_flight.lease()), result.as_ref().map_or(0, weight));
+    pub fn send(self, mut result: Result<Json, Refusal>) {
+        // A protocol copies it once.
+        let bytes = result.as_ref().map_or(0, |it| 2 * it.text.len());
+        let mut memory = self.user.map(|it| it.in_flight.lease());
         if let Some(memory) = &mut memory {
             if !self.only_reads || bytes <= SMALL {
                 memory.settle(bytes);
@@ -52,16 +87,4 @@ impl Reply {
         }
         _ = self.sender.send((result, memory));
     }
-}
-
-/// Enough for it as it is, and as text.
-fn weight(value: &Value) -> usize {
-    let escaped = |byte| if byte < b' ' { 6 } else { 1 + usize::from(b"\"\\".contains(&byte)) };
-    A_VALUE
-        + match value {
-            Value::String(text) => text.bytes().map(escaped).sum(),
-            Value::Array(all) => all.iter().map(weight).sum(),
-            Value::Object(all) => all.values().map(weight).sum(),
-            _ => 0,
-        }
 }

@@ -10,9 +10,10 @@ use client::{Code, Refusal};
 use rooms::record::Amendment;
 use rooms::{AccountId, Kind, Number, RecordId, Request, RoomId};
 
-use crate::answer::{Deleted, Reacted, Updates};
+use crate::answer::{self, Deleted, Reacted};
 use crate::asker::Asker;
 use crate::call::Login;
+use crate::encoded::{Encoded, Encodings};
 use crate::failure::Failure;
 use crate::lines::{Aside, Unfinished};
 use crate::model::Model;
@@ -21,6 +22,8 @@ use crate::view::{MAX_BYTES, View, size};
 
 /// One answer looks at so many numbers.
 const MAX_POSTS: usize = 500;
+
+pub type Updates = answer::Updates<Vec<Encoded>, Vec<Encoded>>;
 
 /// The edits and reactions that an answer has told of. Each is told as it now stands, so once will do.
 type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
@@ -42,6 +45,7 @@ pub enum Start {
 
 #[derive(Default)]
 pub struct News {
+    pub encodings: Encodings,
     samples: VecDeque<(Stamp, Number)>,
     /// The cursors that have been given to clients that resume, each with its token's hash and its time.
     resuming: HashMap<AccountId, VecDeque<(Number, users::Id, Stamp)>>,
@@ -57,14 +61,14 @@ impl News {
         }
     }
 
-    /// A cursor before all that the node has learnt of these rooms since that time, in this run or an earlier one.
-    fn cursor_at(&self, view: View, rooms: &[RoomId], time: Stamp) -> Result<Number> {
+    /// A cursor before all that the node has learnt of the account's rooms since that time, in this run or an earlier one.
+    fn cursor_at(&self, view: View, time: Stamp) -> Result<Number> {
         let sample = self.samples.iter().rfind(|it| it.0 <= time);
         let mut cursor = sample.map_or(view.timeline.first, |it| it.1);
-        for room in rooms {
+        for room in view.open_rooms() {
             cursor = view
                 .timeline
-                .first_number_since(*room, time)?
+                .first_number_since(room, time)?
                 .map_or(cursor, |it| cursor.min(it - 1));
         }
         Ok(cursor)
@@ -85,14 +89,13 @@ impl News {
         if let (Some(_), Err(refusal)) = (start, view.check_caught_up()) {
             return Err(Failure::Missing(Request::RefreshBackup.into(), refusal));
         }
-        let rooms: Vec<_> = view.open_rooms().collect();
         let last = view.timeline.number();
         let is_resume = matches!(start, Some(Start::Resume(_)));
         let (mut after, resumes) = match start.unwrap_or(Start::After(last)) {
             Start::Resume(time) => {
                 // The sibling's clock may be ahead.
                 let time = view.resume().map_or(time, |own| time.min(Stamp(own)));
-                (self.cursor_at(view, &rooms, time)?, Some(time))
+                (self.cursor_at(view, time)?, Some(time))
             }
             Start::After(after) => {
                 let take = |all: &mut VecDeque<(Number, users::Id, Stamp)>| {
@@ -111,22 +114,29 @@ impl News {
             // Its client has what came before.
         } else if !view.timeline.may_have_given(after)? {
             // A cursor of a lost file says nothing of what its client has.
-            let is_own =
-                |found, room: &_| anyhow::Ok(found || view.timeline.has_number(*room, after)?);
-            if !rooms.iter().try_fold(false, is_own)? {
+            let is_own = |found, room| anyhow::Ok(found || view.timeline.has_number(room, after)?);
+            if !view.open_rooms().try_fold(false, is_own)? {
                 after = Number::ZERO;
             }
-        } else if rebuilt && rooms.iter().any(|it| may_have_wavered(view, *it)) {
+        } else if rebuilt && view.open_rooms().any(|it| may_have_wavered(view, it)) {
             after = Number::ZERO;
         }
-        model.messages.timeline.pass_all_but(&rooms, asker.account, after)?;
-        let view = View::new(model, asker);
-        let is_new =
-            |number: Option<Number>| is_resume || number.unwrap_or(view.timeline.first) > after;
+        let first = view.timeline.first;
+        let is_new = |number: Option<Number>| is_resume || number.unwrap_or(first) > after;
         let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };
-        updates.rooms.extend(view.rooms().filter(|room| is_new(view.messages.room_change(*room))));
+        if is_new(view.messages.last_room_change) {
+            updates
+                .rooms
+                .extend(view.rooms().filter(|room| is_new(view.messages.room_change(*room))));
+        }
         let is_account_new = is_new(view.messages.account_change(asker.account));
         updates.me = is_account_new || !updates.rooms.is_empty();
+        // A community's rules say which mentions count.
+        let ruled = updates.rooms.iter().copied().filter(|it| view.driver.is_community(*it));
+        let recounted = BTreeSet::from_iter(counts.marked_after(asker.account, after).chain(ruled));
+        let rooms =
+            pass_closed(model, asker, after, |room| is_account_new || recounted.contains(&room))?;
+        let view = View::new(model, asker);
 
         let found;
         (found, updates.cursor) =
@@ -152,7 +162,8 @@ impl News {
             let arrival = view.timeline.arrival(room, asker.account, joined);
             updates.rebuilt |=
                 number != kept.number && arrival.is_some_and(|it| kept.number <= it.closed);
-            bytes += tell(view, after, &kept, login.is_some(), &mut told, &mut updates)?;
+            let encodings = &mut self.encodings;
+            bytes += tell(view, after, &kept, login.is_some(), encodings, &mut told, &mut updates)?;
             if let Some(deleted) = updates.deleted.last_mut().filter(|_| login.is_some())
                 && deleted.id == kept.message.post.id
             {
@@ -171,23 +182,39 @@ impl News {
             resuming.truncate(MAX_RESUMING);
             resuming.push_front((updates.cursor, asker.user.token_hash, time));
         }
-        let is_live =
-            |room: &RoomId| view.driver.is_following(*room) && view.uplink.hold_up(*room).is_none();
-        updates.resume = view.resume().filter(|_| !updates.more && rooms.iter().all(is_live));
+        let is_live = |room| view.driver.is_following(room) && view.uplink.hold_up(room).is_none();
+        updates.resume = view.resume().filter(|_| !updates.more && view.open_rooms().all(is_live));
         if rebuilt && updates.more {
             self.repeats.insert(asker.account, last);
         }
         updates.rebuilt |= Some(&after) < self.repeats.get(&asker.account);
         for room in rooms {
-            let changed = view.timeline.room(room).number.max(counts.marked(asker.account, room));
-            // Its rules say which mentions count.
-            let has_new_rules = view.driver.is_community(room) && updates.rooms.contains(&room);
-            if changed > after || is_account_new || has_new_rules {
-                updates.unread.push(counts.by_channel(view, room)?);
-            }
+            updates.unread.push(counts.by_channel(view, room)?);
         }
         Ok(updates)
     }
+}
+
+/// Returns the asker's open rooms that have posts after the cursor, or that are `also` wanted. If the cursor passes
+/// posts of a room that is closed to the account, those are noted as owed.
+fn pass_closed(
+    model: &mut Model,
+    asker: &Asker,
+    after: Number,
+    also: impl Fn(RoomId) -> bool,
+) -> Result<Vec<RoomId>> {
+    let view = View::new(model, asker);
+    let is_open = |room: &RoomId| view.driver.room(asker.account, *room).is_ok();
+    let all = view.account().rooms.keys().copied();
+    let changed = all.clone().filter(|it| view.timeline.room(*it).number > after || also(*it));
+    let (mut open, closed): (Vec<_>, Vec<_>) = changed.partition(is_open);
+    open.retain(|it| asker.sees(*it));
+    if !closed.is_empty() || view.timeline.has_passed_beyond(asker.account, after) {
+        // A token's limits close no room, or the account's other tokens would get its posts again.
+        let all_open = Vec::from_iter(all.filter(is_open));
+        model.messages.timeline.pass_all_but(&all_open, asker.account, after)?;
+    }
+    Ok(open)
 }
 
 /// Whether writes that the file has lost may have hidden what it shows, or shown what it hides. A change that is
@@ -231,6 +258,7 @@ fn tell(
     after: Number,
     kept: &Kept,
     in_lines: bool,
+    encodings: &mut Encodings,
     told: &mut Told,
     updates: &mut Updates,
 ) -> Result<usize> {
@@ -248,39 +276,46 @@ fn tell(
     let Some(Amendment { message, emoji, .. }) = amendment else {
         updates.rebuilt |= kept.position <= Some(view.timeline.room(room).dropped)
             || (!in_lines && may_be_from_earlier_stay(view, kept));
-        return Ok(push(&mut updates.messages, view.message(kept)?));
+        let encoded = updates.messages.push_mut(encodings.message(view, kept)?);
+        return Ok(encoded.size);
     };
-    let target = view.visible(room, message)?;
-    let is_first = told.insert((message, post.author, emoji.map(Into::into)));
-    Ok(match (target.filter(|_| is_first), emoji) {
-        (None, _) => 0,
-        // It comes among the messages, as it is now.
-        (Some(target), None) if target.number > after && is_news(view, &target) => 0,
-        (Some(target), None) if in_lines => {
-            push(&mut updates.asides, Aside::edit(post.id, view.message(&target)?))
-        }
-        (Some(target), None) => push(&mut updates.edited, view.message(&target)?),
-        (Some(target), Some(emoji)) => {
-            let standing = view.timeline.standing(room, message, post.author, Some(emoji))?;
-            let reacted = Reacted {
-                room,
-                message: view.quote(room, message)?,
-                account: post.author,
-                name: post.body.name.clone(),
-                emoji: emoji.into(),
-                on: standing.is_some(),
-                reactions: view.reactions(room, message)?,
-            };
-            if !in_lines {
-                return Ok(push(&mut updates.reactions, reacted));
+    if !told.insert((message, post.author, emoji.map(Into::into))) {
+        return Ok(0);
+    }
+    let Some(emoji) = emoji else {
+        return Ok(match view.visible(room, message)? {
+            None => 0,
+            // It comes among the messages, as it is now.
+            Some(target) if target.number > after && is_news(view, &target) => 0,
+            Some(target) if in_lines => {
+                push(&mut updates.asides, Aside::edit(post.id, view.message(&target)?))
             }
-            // A deletion names the lines of the records that give a reaction, and this one may take it back.
-            let aside = standing.and_then(|it| {
-                Aside::reaction(it.message.post.id, view.channel_of(&target), reacted)
-            });
-            aside.map_or(0, |it| push(&mut updates.asides, it))
+            Some(target) => push(&mut updates.edited, view.message(&target)?),
+        });
+    };
+    let standing = || view.timeline.standing(room, message, post.author, Some(emoji));
+    let reacted = || {
+        if view.visible(room, message)?.is_none() {
+            return Ok(None);
         }
-    })
+        Ok(Some(Reacted {
+            room,
+            message: view.quote(room, message)?,
+            account: post.author,
+            name: post.body.name.clone(),
+            emoji: emoji.into(),
+            on: standing()?.is_some(),
+            reactions: view.reactions(room, message)?,
+        }))
+    };
+    if !in_lines {
+        let encoded = encodings.reaction(view, kept, message, reacted)?;
+        return Ok(encoded.map_or(0, |it| updates.reactions.push_mut(it).size));
+    }
+    // A deletion names the lines of the records that give a reaction, and this one may take it back.
+    let (Some(standing), Some(target)) = (standing()?, view.visible(room, message)?) else { return Ok(0) };
+    let aside = reacted()?.and_then(|it| Aside::reaction(standing.message.post.id, view.channel_of(&target), it));
+    Ok(aside.map_or(0, |it| push(&mut updates.asides, it)))
 }
 
 /// Whether the room held the message before the account's join, and an earlier run may have told of it. The file

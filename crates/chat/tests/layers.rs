@@ -11,7 +11,7 @@ const LAYERS: &[&[&str]] = &[
     &["accounts", "messages", "notes", "uplink"],
     &["model", "damage"],
     &["view"],
-    &["unread", "search", "notifications", "edits"],
+    &["unread", "search", "notifications", "edits", "encoded"],
     &["updates"],
     &["engine"],
     &["front"],

@@ -249,7 +249,7 @@ impl Process {
                 .try_recv()
                 .into_iter()
                 .zip([to_client])
-                .for_each(|(it, to)| _ = to.send(it.0));
+                .for_each(|(it, to)| _ = to.send(it.0.and_then(|it| it.parse())));
         }
     }
 

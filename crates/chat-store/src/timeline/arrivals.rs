@@ -131,6 +131,11 @@ impl Timeline {
             .try_for_each(|it| self.pass_key(it, account, cursor))
     }
 
+    /// Whether the account's cursors have passed any room only from beyond this one.
+    pub fn has_passed_beyond(&self, account: AccountId, cursor: Number) -> bool {
+        self.arrivals.range((account, 0)..(account, i64::MAX)).any(|it| it.1.passed > Some(cursor))
+    }
+
     fn pass_key(&mut self, room: i64, account: AccountId, cursor: Number) -> Result<()> {
         match self
             .arrivals

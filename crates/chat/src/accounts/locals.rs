@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use users::User;
 
 pub struct Locals {
-    /// By the keys of users. Each rings when its user may have news, and says if they have an account.
+    /// By the keys of users. Each says if its user has an account.
     bells: Mutex<HashMap<String, watch::Sender<bool>>>,
     /// Whether the bells know of all accounts.
     pub(super) is_loaded: watch::Sender<bool>,

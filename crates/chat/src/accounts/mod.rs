@@ -43,8 +43,9 @@ pub struct Accounts {
     aliases: HashMap<AccountId, Aliases>,
     /// The [merges](users::Progress::merges) of the users' log that it has followed, once that is trusted.
     merges: Option<u64>,
+    with_news: Vec<AccountId>,
     /// Their bells ring after the commit.
-    with_news: BTreeSet<AccountId>,
+    seated: Vec<AccountId>,
 }
 
 impl Accounts {
@@ -55,7 +56,8 @@ impl Accounts {
         locals: Arc<Locals>,
         driver: &Driver,
     ) -> Result<Self> {
-        let (owners, by_user, unserved, newcomers, aliases, merges, with_news) = Default::default();
+        let (owners, by_user, unserved, newcomers, aliases, merges, with_news, seated) =
+            Default::default();
         let mut this = Self {
             host,
             registry,
@@ -67,6 +69,7 @@ impl Accounts {
             aliases,
             merges,
             with_news,
+            seated,
         };
         this.follow_admin(driver)?;
         let users = this.host.users().by_key();
@@ -128,7 +131,8 @@ impl Accounts {
         self.by_user.insert(owner.key.clone(), account);
         self.locals.users.lock().extend(user.clone().map(|user| (account, user)));
         self.owners.insert(account, (owner, user));
-        self.with_news.insert(account);
+        self.with_news.push(account);
+        self.seated.push(account);
     }
 
     /// Stops serving an account, and keeps its key for the operator to hand back.
@@ -167,14 +171,18 @@ impl Accounts {
         self.with_news.extend(accounts);
     }
 
-    /// After a commit: rings the bells of those that have news, and returns them.
-    pub fn ring_bells(&mut self) -> BTreeSet<AccountId> {
-        let owners = self.with_news.iter().filter_map(|it| self.owners.get(it));
+    /// The accounts that may have news of their own.
+    pub fn take_news(&mut self) -> Vec<AccountId> {
+        std::mem::take(&mut self.with_news)
+    }
+
+    /// After a commit: tells callers of the users who have got accounts.
+    pub fn ring_bells(&mut self) {
+        let owners = self.seated.drain(..).filter_map(|it| self.owners.get(&it));
         owners.for_each(|(owner, _)| self.locals.ring(&owner.key));
         if !*self.locals.is_loaded.borrow() {
             self.unserved.iter().for_each(|key| self.locals.ring(key));
             self.locals.is_loaded.send_replace(true);
         }
-        std::mem::take(&mut self.with_news)
     }
 }

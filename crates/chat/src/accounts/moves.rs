@@ -63,7 +63,6 @@ impl Accounts {
             if self.of_user(&key) == Some(id) {
                 tracing::info!(user = name, "their account has moved to another node");
                 self.unseat(driver, id);
-                self.locals.ring(&key);
             }
             if self.registry.owner_of(id)?.is_some_and(|it| it.key == key) {
                 self.registry.remove_owner(id)?;

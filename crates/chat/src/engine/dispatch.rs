@@ -6,7 +6,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use client::Refusal;
 use rooms::crypto::Secret;
 use rooms::{AccountId, Action, Done, Error, Request, RoomId};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::steps::Step;
 use super::{Engine, Errand};
@@ -14,8 +14,9 @@ use crate::asker::Asker;
 use crate::call::Call;
 use crate::edits::outlived_edit;
 use crate::failure::Failure;
-use crate::reply::Reply;
+use crate::reply::{Json, Reply};
 use crate::unread::Asked;
+use crate::updates::Updates;
 use crate::view::View;
 
 /// What waits while a room is busy.
@@ -63,7 +64,7 @@ impl Pending {
 impl Engine {
     pub(super) fn dispatch(
         &mut self,
-        Errand { user, call, reply }: Errand,
+        Errand { user, call, reply, .. }: Errand,
         has_waited: bool,
     ) -> anyhow::Result<()> {
         if reply.is_closed() {
@@ -75,11 +76,11 @@ impl Engine {
                 if has_waited || rooms.is_empty() {
                     return self.attempt(asker, call, reply, None);
                 }
-                let errand = Errand { user: Some(asker.user), call, reply };
+                let errand = Errand { user: Some(asker.user), call, reply, follows: false };
                 self.held.push((rooms, Held::Call(errand.into())));
                 Ok(())
             }
-            Ok(Break(value)) => self.answer(reply, Ok(value)),
+            Ok(Break(value)) => self.answer(reply, Ok(value.into())),
             Err(failure) => self.answer(reply, Err(failure)),
         }
     }
@@ -114,7 +115,8 @@ impl Engine {
                     }
                 }
             }
-            Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
+            Ok(Step::Answer(value)) => return self.answer(reply, Ok(value.into())),
+            Ok(Step::Updates(updates)) => return self.tell(asker, &call, reply, &updates),
             Ok(Step::Search(plan)) => {
                 self.searches.add(asker, plan, reply, self.model.clock().instant());
                 return Ok(());
@@ -169,6 +171,27 @@ impl Engine {
         Ok(())
     }
 
+    /// A call that waits for updates is answered only with some.
+    fn tell(
+        &mut self,
+        asker: Asker,
+        call: &Call,
+        reply: Reply,
+        updates: &Updates,
+    ) -> anyhow::Result<()> {
+        let Updates { cursor, more, .. } = *updates;
+        let Some(call) = updates.is_empty().then(|| call.wait_after(cursor)).flatten() else {
+            return self
+                .answer(reply, Ok(Json { cursor: Some((cursor, more)), ..Json::new(updates) }));
+        };
+        let errand = Errand { user: Some(asker.user), call, reply, follows: false };
+        match more {
+            true => self.queue_errand(errand),
+            false => self.waiting.add(asker.account, errand, cursor, cursor),
+        }
+        Ok(())
+    }
+
     fn request(&mut self, request: Request, pending: Pending) -> u64 {
         let number = self.model.request(pending.asker.account, request);
         self.pending.insert(number, pending);
@@ -215,7 +238,7 @@ impl Engine {
         let Pending { asker: Asker { account, .. }, room, asked, .. } = pending;
         if let Some(room) = room.filter(|_| pending.has_joined) {
             self.unread.end_entry(&self.model, account, room, number);
-            return self.answer(pending.reply, Ok(json!({ "room": room })));
+            return self.answer(pending.reply, Ok(json!({ "room": room }).into()));
         }
         // A lasting refusal would say that nothing was published before its user was revoked.
         let done = self.model.driver.account(account).ok_or(Error::Unconfirmed).and(done);
@@ -244,7 +267,7 @@ impl Engine {
         }
         let Pending { asker, call, founder, reply, .. } = pending;
         let result = done.map_err(Failure::from).and_then(|done| {
-            Ok(match (done, call, room) {
+            Ok(Json::from(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
                     self.timed(&asker, |view, _| view.page(room, &query))?
                 }
@@ -257,7 +280,7 @@ impl Engine {
                 (Done::Sent(id), _, Some(room)) => {
                     let placed = self.model.messages.place_alone(room, id)?;
                     self.unread.correct_marks(&mut self.model, room, placed)?;
-                    json!(self.view(&asker).posted(room, id)?)
+                    return Ok(Json::new(&self.view(&asker).posted(room, id)?));
                 }
                 (Done::Joined(room), ..) if let Some(founder) = founder => {
                     super::community::founded(&self.model, room, founder)
@@ -266,7 +289,7 @@ impl Engine {
                 (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
                 _ => json!({}),
-            })
+            }))
         });
         self.answer(reply, result)
     }
@@ -274,7 +297,7 @@ impl Engine {
     pub(super) fn answer(
         &mut self,
         reply: Reply,
-        result: Result<Value, Failure>,
+        result: Result<Json, Failure>,
     ) -> anyhow::Result<()> {
         let result = match result {
             Ok(value) => Ok(value),

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `work`, `turns` | what waits, and whose turn it is |
 //! | `dispatch`, `steps` | a call's way through the engine, and the part that it goes to |
+//! | `waiting` | the calls that wait for news |
 //! | `outputs` | the part that each of the driver's outputs goes to |
 
 mod community;
@@ -14,6 +15,7 @@ mod dispatch;
 mod outputs;
 mod steps;
 mod turns;
+mod waiting;
 mod work;
 
 use std::collections::{BTreeSet, HashMap};
@@ -27,8 +29,7 @@ use base::Instant;
 use client::Refusal;
 use parking_lot::Mutex;
 use push::Notifications;
-use rooms::{RoomId, Subject};
-use serde_json::Value;
+use rooms::{AccountId, RoomId, Subject};
 use tokio::sync::oneshot;
 use users::{Lease, User, Users};
 
@@ -41,7 +42,7 @@ use crate::failure::Failure;
 use crate::host::Host;
 use crate::model::{Files, Model};
 use crate::notifications::Notifier;
-use crate::reply::{Answer, Reply};
+use crate::reply::{Answer, Json, Reply};
 use crate::search::Searches;
 use crate::shares::Shares;
 use crate::unread::Unread;
@@ -49,6 +50,7 @@ use crate::updates::News;
 use crate::view::View;
 use dispatch::{Held, Pending};
 use turns::Turns;
+use waiting::Waiting;
 use work::{Party, Work};
 
 /// How often revocations, blocks and the driver's timers are looked at.
@@ -76,6 +78,8 @@ pub struct Errand {
     user: Option<Arc<User>>,
     call: Call,
     reply: Reply,
+    /// It waits for updates, from the end of a whole answer to its client.
+    pub(crate) follows: bool,
 }
 
 impl Errand {
@@ -86,7 +90,7 @@ impl Errand {
         memory: Option<Arc<Lease>>,
     ) -> (Self, oneshot::Receiver<Answer>) {
         let (reply, answer) = Reply::new(user.clone(), &call, memory);
-        (Self { user, call, reply }, answer)
+        (Self { user, call, reply, follows: false }, answer)
     }
 
     pub(crate) fn refuse(self, refusal: Refusal) {
@@ -112,7 +116,10 @@ pub struct Engine {
     /// Each with the busy rooms that it still waits for.
     held: Vec<(BTreeSet<RoomId>, Held)>,
     /// They wait for the commit.
-    answers: Vec<(Reply, Result<Value, Refusal>)>,
+    answers: Vec<(Reply, Result<Json, Refusal>)>,
+    waiting: Waiting,
+    /// So do the subscriptions of these accounts, which have news.
+    to_notify: BTreeSet<AccountId>,
 }
 
 impl Engine {
@@ -139,13 +146,15 @@ impl Engine {
             pending: HashMap::new(),
             held: Vec::new(),
             answers: Vec::new(),
+            waiting: Waiting::default(),
+            to_notify: BTreeSet::new(),
         })
     }
 
     /// Must run after anything has been taken, and at the [next time](Self::next_round).
     pub fn round(&mut self) -> Result<()> {
         for (reply, found) in self.searches.take_answers(&self.model)? {
-            self.answer(reply, found)?;
+            self.answer(reply, found.map(Json::from))?;
         }
         self.follow_log()?;
         let now = self.model.clock().instant();
@@ -168,7 +177,8 @@ impl Engine {
         if self.has_work() || self.searches.has_ended() {
             return Instant::default();
         }
-        self.notifier.next_time().map_or(self.next_tick, |it| it.min(self.next_tick))
+        let times = [self.notifier.next_time(), self.waiting.next_time()];
+        times.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
 
     /// Returns when a search or a notification that runs beside the engine needs a round.
@@ -221,6 +231,7 @@ impl Engine {
         let sessions::Blocked { accounts, messages, origins: nodes, .. } =
             (*host.blocked()).clone();
         driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
+        self.waiting.tick(host.clock().instant());
         self.edits.renew(&mut self.model)?;
         self.notifier.tick(&self.model)
     }
@@ -231,11 +242,25 @@ impl Engine {
         model.uplink.release();
         self.faults.lock().failure = None;
         self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));
-        while let Some(room) = model.messages.timeline.news.pop_first() {
-            model.accounts.note_news(model.driver.joined(room));
+        self.news.encodings.clear();
+        self.model.accounts.ring_bells();
+        self.spread_news();
+        let accounts = std::mem::take(&mut self.to_notify);
+        accounts
+            .into_iter()
+            .try_for_each(|it| self.notifier.wake_subscriptions(&mut self.model, it))
+    }
+
+    fn spread_news(&mut self) {
+        let Model { driver, accounts, messages, .. } = &mut self.model;
+        let (rooms, last) =
+            (std::mem::take(&mut messages.timeline.news), messages.timeline.number());
+        for account in
+            rooms.into_iter().flat_map(|it| driver.joined(it)).chain(accounts.take_news())
+        {
+            self.waiting.wake(account, last);
+            self.to_notify.extend(self.notifier.serves(account).then_some(account));
         }
-        let accounts = model.accounts.ring_bells();
-        accounts.into_iter().try_for_each(|it| self.notifier.wake_subscriptions(model, it))
     }
 }
 

@@ -19,13 +19,14 @@ use crate::failure::Failure;
 use crate::names::room_link;
 use crate::search::Plan;
 use crate::unread::Counts;
-use crate::updates::Start;
+use crate::updates::{Start, Updates};
 use crate::view::{Placing, View};
 
 const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub enum Step {
     Answer(Value),
+    Updates(Updates),
     Ask(Request),
     /// The call begins again after this.
     Read(Request),
@@ -133,22 +134,21 @@ impl Engine {
                 return Err(invalid("give after or resume, not both").into());
             }
             Call::Updates { after, resume, .. } => {
-                return answer(json!(self.news.updates(
-                    &mut self.model,
-                    &mut self.unread.counts,
-                    asker,
-                    after.map(Start::After).or(resume.map(|it| Start::Resume(base::Stamp(it)))),
-                    None
-                )?));
+                let start =
+                    after.map(Start::After).or(resume.map(|it| Start::Resume(base::Stamp(it))));
+                let counts = &mut self.unread.counts;
+                return self
+                    .news
+                    .updates(&mut self.model, counts, asker, start, None)
+                    .map(Step::Updates);
             }
-            Call::LiveUpdates { after, login, unfinished } => {
-                return answer(json!(self.news.updates(
-                    &mut self.model,
-                    &mut self.unread.counts,
-                    asker,
-                    Some(Start::After(after)),
-                    Some((&login, unfinished))
-                )?));
+            Call::LiveUpdates { after, login, unfinished, .. } => {
+                let (start, live) = (Some(Start::After(after)), Some((&*login, unfinished)));
+                let counts = &mut self.unread.counts;
+                return self
+                    .news
+                    .updates(&mut self.model, counts, asker, start, live)
+                    .map(Step::Updates);
             }
             Call::Members { room, after, text, waiting, limit } => {
                 let (room, is_search) = (view.find_room(&room)?, waiting || text.is_some());

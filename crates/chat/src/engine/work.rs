@@ -9,6 +9,7 @@ use rooms::{RoomId, Scope, Subject, Ticket};
 use sessions::size;
 
 use super::{Engine, Errand};
+use crate::call::Call;
 use crate::model::Model;
 
 /// A turn takes up no more work after this time, or after so many bytes of messages.
@@ -56,6 +57,17 @@ impl Work {
 
 impl Engine {
     pub fn take_errand(&mut self, errand: Errand) {
+        let (Model { accounts, messages, .. }, user) = (&self.model, errand.user.as_ref());
+        if let (true, Call::Updates { after: Some(after), .. }) = (errand.follows, &errand.call)
+            && let Some(account) = user.and_then(|it| accounts.of_user(&it.key))
+        {
+            let cursor = *after;
+            return self.waiting.add(account, errand, cursor, messages.timeline.number());
+        }
+        self.queue_errand(errand);
+    }
+
+    pub(super) fn queue_errand(&mut self, errand: Errand) {
         let party = Party::User(errand.user.as_ref().map(|it| it.key.clone()));
         self.queue(party, Work::Call(errand), 0);
     }
@@ -139,6 +151,14 @@ impl Engine {
             }
         }
         let round = self.model.clock().instant();
+        self.take_turns(round)?;
+        self.spread_news();
+        let now = self.model.clock().instant();
+        self.waiting.take_due(now).into_iter().for_each(|it| self.queue_errand(it));
+        self.take_turns(round)
+    }
+
+    fn take_turns(&mut self, round: Instant) -> Result<()> {
         while self.model.clock().since(round) < ROUND
             && let Some(party) = self.turns.begin_turn()
         {

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{Code, Refusal, invalid};
+use client::{Code, Refusal};
 use push::Target;
-use rooms::Number;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use sessions::{REQUEST_COST, Session, clock};
+use sessions::{REQUEST_COST, Session, clock, too_late};
 use tokio::sync::Semaphore;
 use users::{Lease, User};
 
@@ -17,7 +16,9 @@ use crate::answer::{self, Updates};
 use crate::attachment::check_name;
 use crate::attempt::Attempt;
 use crate::call::{self, Call};
+use crate::engine::Errand;
 use crate::notifications::turned_off;
+use crate::reply::Json;
 
 /// The longest that `updates` waits for news.
 const LONG_POLL: Duration = Duration::from_secs(8);
@@ -41,12 +42,12 @@ impl Caller {
     }
 
     /// Answers a client's call, which counts in its user's rate.
-    pub async fn call(self, call: Call) -> Result<Value, Refusal> {
+    pub async fn call(self, call: Call) -> Result<Json, Refusal> {
         self.attempt(call, None).await
     }
 
     /// The same, for a client that may number its tries.
-    pub async fn attempt(mut self, call: Call, attempt: Option<Attempt>) -> Result<Value, Refusal> {
+    pub async fn attempt(mut self, call: Call, attempt: Option<Attempt>) -> Result<Json, Refusal> {
         self.check_rate().map_err(Refusal::unsent)?;
         let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
         self.memory = Some(memory.into());
@@ -57,13 +58,12 @@ impl Caller {
             self.check_attempt(&call, attempt).await?;
         }
         let owner = user.clone();
-        match call {
-            Call::Updates { after: Some(after), resume: None, wait: true } => {
-                let call = |after| Call::Updates { after: Some(after), resume: None, wait: false };
-                let news = tokio::time::timeout(LONG_POLL, self.await_updates(after, call)).await;
+        let answer = match call {
+            Call::Updates { after: after @ Some(_), resume: None, wait: true } => {
+                let news = tokio::time::timeout(LONG_POLL, self.wait_for(call, false)).await;
                 // A later cursor spares the next call what this one has looked through.
-                let none = || self.ask(call(after));
-                if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
+                let none = Call::Updates { after, resume: None, wait: false };
+                return if let Ok(news) = news { news } else { self.run(none).await };
             }
             Call::SignUp { code, name, join } => chat.sign_up(code, name, join, attempt).await,
             Call::AddHook { ref name, .. } => self.add_hook(name.clone(), call).await,
@@ -107,8 +107,9 @@ impl Caller {
                 chat.service.users.share().await;
                 Ok(answer)
             }
-            call => self.ask(call).await,
-        }
+            call => return self.run(call).await,
+        };
+        answer.map(Json::from)
     }
 
     pub(super) fn check_rate(&self) -> Result<(), Refusal> {
@@ -137,9 +138,11 @@ impl Caller {
 
     /// A call that a protocol makes for its own needs.
     pub async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T, Refusal> {
-        let answer =
-            self.chat.run_errand(Some(self.user.clone()), call, self.memory.clone()).await?;
-        serde_json::from_value(answer).map_err(invalid)
+        self.run(call).await?.parse()
+    }
+
+    async fn run(&self, call: Call) -> Result<Json, Refusal> {
+        self.chat.run_errand(Some(self.user.clone()), call, self.memory.clone()).await
     }
 
     /// Waits until the user has an account. Any call would make one.
@@ -154,22 +157,31 @@ impl Caller {
             .await;
     }
 
-    /// Waits until there is news after the cursor `after`, asking with `call`.
-    pub async fn await_updates(
-        &self,
-        mut after: Number,
-        call: impl Fn(Number) -> Call,
-    ) -> Result<Updates, Refusal> {
-        let mut bell = self.chat.setup.locals.bell(&self.user.key).subscribe();
+    /// Makes a `call` that waits for updates, however long that takes.
+    pub async fn await_updates(&self, call: Call) -> Result<Updates, Refusal> {
+        self.wait_for(call, false).await?.parse()
+    }
+
+    /// The updates that follow the `last`, once there are any. They do not count in the user's rate.
+    pub fn next_updates(self, last: &Json) -> impl Future<Output = Result<Json, Refusal>> + use<> {
+        let (cursor, more) = last.cursor.expect("it is an answer to updates");
+        let call = Call::Updates { after: Some(cursor), resume: None, wait: true };
+        async move { self.wait_for(call, !more).await }
+    }
+
+    async fn wait_for(&self, call: Call, mut follows: bool) -> Result<Json, Refusal> {
         loop {
-            bell.mark_unchanged();
-            let updates: Updates = self.ask(call(after)).await?;
-            if !updates.is_empty() {
-                return Ok(updates);
+            let (mut errand, answer) =
+                Errand::new(Some(self.user.clone()), call.clone(), self.memory.clone());
+            errand.follows = std::mem::take(&mut follows);
+            self.chat.errands().send(errand).map_err(|_| too_late())?;
+            // An engine that fails drops it, and the next one answers.
+            if let Ok((updates, _)) = answer.await {
+                return updates;
             }
-            after = updates.cursor;
-            if !updates.more {
-                _ = bell.changed().await;
+            // The node stops.
+            if self.chat.engine.lock().is_none() {
+                return Err(too_late());
             }
         }
     }

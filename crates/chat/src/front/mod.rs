@@ -27,6 +27,7 @@ use crate::attempt::Attempt;
 use crate::call::Call;
 use crate::engine::{Errand, Setup};
 use crate::names;
+use crate::reply::Json;
 use window::Window;
 
 /// A sign-up needs no token, so only this many are worked on at once.
@@ -170,7 +171,7 @@ impl Chat {
         user: Option<Arc<User>>,
         call: Call,
         memory: Option<Arc<Lease>>,
-    ) -> Result<Value, Refusal> {
+    ) -> Result<Json, Refusal> {
         let (errand, answer) = Errand::new(user, call, memory);
         _ = self.errands().send(errand);
         tokio::time::timeout(DEADLINE, answer)

@@ -227,6 +227,10 @@ impl Notifier {
         Ok(())
     }
 
+    pub fn serves(&self, account: AccountId) -> bool {
+        self.subscribers.contains_key(&account)
+    }
+
     /// Ends those whose token has been revoked or has expired, or whose account has been replaced.
     pub fn tick(&mut self, model: &Model) -> Result<()> {
         self.ages.note(model.clock().instant(), model.messages.timeline.number());

@@ -78,13 +78,10 @@ impl Counts {
         Ok(counts)
     }
 
-    /// The timeline's number at which the mark last moved.
-    pub fn marked(&self, account: AccountId, room: RoomId) -> Number {
-        self.rooms
-            .get(&account)
-            .and_then(|it| it.get(&room))
-            .map(|it| it.marked)
-            .unwrap_or_default()
+    /// The rooms whose marks have moved since the timeline had that number.
+    pub fn marked_after(&self, account: AccountId, number: Number) -> impl Iterator<Item = RoomId> {
+        let all = self.rooms.get(&account).into_iter().flatten();
+        all.filter(move |it| it.1.marked > number).map(|it| *it.0)
     }
 
     pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: Number) {

@@ -1,7 +1,10 @@
 //! A message as one account is shown it: with its latest text, what it answers, and its reactions.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use chat_store::timeline::{Kept, Part};
+use rooms::text::Mention;
 use rooms::{Position, RecordId, RoomId, text};
 use sessions::MESSAGE_OVERHEAD;
 
@@ -58,15 +61,21 @@ impl View<'_> {
     }
 
     fn is_called(&self, kept: &Kept, text: &str) -> bool {
-        let rooms::Message { post, sent_at, .. } = &kept.message;
+        let post = &kept.message.post;
         let mentions = text::mentions(&post.body.content, text);
         if mentions.is_empty() || post.author == self.asker.account {
             return false;
         }
-        let (aliases, at) = (self.aliases(), kept.position.unwrap_or(Position::at(*sent_at)));
-        mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
+        self.answers_to_any(kept, &mentions)
             || mentions.contains(&text::Mention::everybody())
                 && self.community(kept.room).is_some_and(|it| it.0.is_by_moderator(post))
+    }
+
+    /// Whether one of a message's `mentions` names the account.
+    pub fn answers_to_any(&self, kept: &Kept, mentions: &BTreeSet<Mention>) -> bool {
+        let at = kept.position.unwrap_or(Position::at(kept.message.sent_at));
+        let aliases = self.aliases();
+        mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
     }
 
     fn replies(&self, room: RoomId, id: RecordId) -> Result<u32> {

@@ -7,11 +7,12 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, Uri};
 use axum::response::Response;
-use chat::{Attempt, Call, Caller, Chat};
+use chat::{Attempt, Call, Caller, Chat, Json as Answer};
 use client::wire::{CONNECTION, HEARTBEAT, Tag};
 use client::{Code, Refusal, invalid};
-use futures_util::StreamExt;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use serde_json::{Map, Value};
 use sessions::{Session, clock};
 use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
@@ -27,6 +28,15 @@ const MAX_SIGN_UP: usize = 4 << 10;
 const MAX_CALLS: usize = 64;
 
 type Fields = Map<String, Value>;
+type Outcome = std::result::Result<Answer, Refusal>;
+
+/// What a WebSocket's client asks.
+enum Asked {
+    Hello,
+    Call(Call),
+    /// This call for updates, and then each that follows from the last.
+    Follow(Call),
+}
 
 pub async fn call(
     State(Api(chat)): State<Api>,
@@ -38,7 +48,7 @@ pub async fn call(
     let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
     let call = read_call(&uri, body, MAX_BODY).await?;
     let answer = Caller::new(&chat, &session).attempt(call, attempt(&headers)?).await?;
-    let mut answer = answer.to_string().into_bytes();
+    let mut answer = answer.text.into_bytes();
     answer.shrink_to_fit();
     let memory = Caller::new(&chat, &session).hold(answer.len());
     Ok(pieces::json([answer].into_iter(), vec![memory]))
@@ -114,10 +124,12 @@ async fn converse(
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     heartbeat.reset();
     let hello = |session: &Session, tag| text::hello(tag, session, clock::wall_clock());
-    let mut next = Some(hello(session, CONNECTION));
+    let (mut next, caller) = (Some(hello(session, CONNECTION)), Caller::new(chat, session));
+    // The next updates are asked for once the last are written, so nothing waits here for a slow client.
+    let (mut updates, mut updates_tag) = (None::<BoxFuture<Outcome>>, CONNECTION);
     loop {
         if let Some(frame) = next {
-            let _memory = Caller::new(chat, session).hold(frame.capacity());
+            let _memory = caller.hold(frame.capacity());
             socket.feed(Data::Text, frame).await?;
             socket.flush().await?;
         }
@@ -128,43 +140,65 @@ async fn converse(
             _ = heartbeat.tick() => Some(hello(session, CONNECTION)),
             Some((tag, answer)) = calls.next() => {
                 writes.extract_if(.., |it| *it == tag).next();
-                Some(answer_frame(tag, answer))
+                Some(frame_of("answer", tag, answer))
             }
             message = socket.receive(), if calls.len() < MAX_CALLS => match message {
                 None | Some(Ok(Message::Close(_))) => return Ok(None),
                 Some(Err(refusal)) => return Ok(Some(refusal)),
                 Some(Ok(Message::Binary(_))) => return Ok(Some(invalid("this path takes only text"))),
                 Some(Ok(Message::Text(frame))) => match parse(&frame) {
-                    (tag, Ok(None)) => Some(hello(session, tag)),
-                    (tag, Ok(Some(call))) => {
+                    (tag, Ok(Asked::Hello)) => Some(hello(session, tag)),
+                    (tag, Ok(Asked::Follow(call))) => {
+                        (updates, updates_tag) = (Some(caller.clone().call(call).boxed()), tag);
+                        None
+                    }
+                    (tag, Ok(Asked::Call(call))) => {
                         writes.extend((!call.only_reads()).then_some(tag));
-                        let answer = Caller::new(chat, session).call(call);
+                        let answer = caller.clone().call(call);
                         calls.push(async move { (tag, answer.await) });
                         None
                     }
-                    (tag, Err(refusal)) => Some(answer_frame(tag, Err(refusal))),
+                    (tag, Err(refusal)) => Some(text::frame("error", tag, refusal)),
                 },
                 Some(Ok(_)) => None,
             },
+            Some(answer) = OptionFuture::from(updates.as_mut()) => {
+                updates = answer.as_ref().ok().map(|last| caller.clone().next_updates(last).boxed());
+                Some(frame_of("updates", updates_tag, answer))
+            }
         };
     }
 }
 
-/// The call is `None` for a request for a greeting.
-fn parse(frame: &str) -> (Tag, std::result::Result<Option<Call>, Refusal>) {
+fn parse(frame: &str) -> (Tag, std::result::Result<Asked, Refusal>) {
     let mut fields: Fields = serde_json::from_str(frame).unwrap_or_default();
-    match fields.remove("tag").and_then(|tag| serde_json::from_value(tag).ok()) {
-        None | Some(CONNECTION) => {
-            (CONNECTION, Err(invalid("send a JSON object with a tag from 1 up")))
+    let tag = fields.remove("tag").and_then(|tag| serde_json::from_value(tag).ok());
+    let Some(tag) = tag.filter(|it| *it != CONNECTION) else {
+        return (CONNECTION, Err(invalid("send a JSON object with a tag from 1 up")));
+    };
+    let call = |fields: Fields| serde_json::from_value(fields.into()).map_err(invalid);
+    let has = |field| fields.get(field).is_some_and(|it: &Value| !it.is_null());
+    let asked = match fields.get("type").and_then(Value::as_str) {
+        Some("hello") => Ok(Asked::Hello),
+        Some("follow") if has("wait") || has("after") == has("resume") => {
+            Err(invalid("follow takes either after or resume, and nothing else"))
         }
-        Some(tag) if fields.get("type").is_some_and(|it| it == "hello") => (tag, Ok(None)),
-        Some(tag) => (tag, serde_json::from_value(fields.into()).map(Some).map_err(invalid)),
-    }
+        Some("follow") => {
+            fields.insert("type".into(), "updates".into());
+            call(fields).map(Asked::Follow)
+        }
+        _ => call(fields).map(Asked::Call),
+    };
+    (tag, asked)
 }
 
-fn answer_frame(tag: Tag, answer: std::result::Result<Value, Refusal>) -> String {
-    answer.map_or_else(
-        |refusal| text::frame("error", tag, refusal),
-        |it| text::frame("answer", tag, it),
-    )
+/// An answer is an object, whose fields follow those of the frame.
+fn frame_of(kind: &str, tag: Tag, answer: Outcome) -> String {
+    match answer.as_ref().map(|it| &it.text[1..]) {
+        Err(refusal) => text::frame("error", tag, refusal),
+        Ok(rest) => {
+            let comma = if rest == "}" { "" } else { "," };
+            [r#"{"type":""#, kind, r#"","tag":"#, &tag.to_string(), comma, rest].concat()
+        }
+    }
 }

@@ -88,11 +88,11 @@ impl Reader {
 
     pub async fn read(&self, waits: bool) -> Result<Box<News>, Refusal> {
         let Self { caller, here, cursor, unfinished, login, known } = self;
-        let call =
-            |after| Call::LiveUpdates { after, login: login.clone(), unfinished: *unfinished };
+        let (unfinished, wait) = (*unfinished, waits);
+        let call = |after| Call::LiveUpdates { after, login: login.clone(), unfinished, wait };
         let mut updates = match *cursor {
             None => Updates { me: true, ..Updates::default() },
-            Some(after) if waits => caller.await_updates(after, call).await?,
+            Some(after) if waits => caller.await_updates(call(after)).await?,
             Some(after) => caller.ask(call(after)).await?,
         };
         let (mut members, mut ends) = <(BTreeMap<_, _>, BTreeMap<_, _>)>::default();

@@ -207,11 +207,11 @@ impl Task {
     }
 
     pub async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T, Refusal> {
-        serde_json::from_value(self.call(call).await?).map_err(invalid)
+        Box::pin(self.reader.caller.clone().call(call)).await?.parse()
     }
 
     pub async fn call(&self, call: Call) -> Result<serde_json::Value, Refusal> {
-        Box::pin(self.reader.caller.clone().call(call)).await
+        self.ask(call).await
     }
 
     pub fn then(&mut self, effect: impl FnOnce(&mut Rooms, &mut Output) + Send + Sync + 'static) {

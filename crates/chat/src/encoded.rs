@@ -1,0 +1,107 @@
+//! Encodes a message or a reaction once, for all the accounts that are told the same of it.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use anyhow::Result;
+use base::Map;
+use chat_store::timeline::Kept;
+use rooms::text::{self, Mention};
+use rooms::{AccountId, Number, RecordId};
+use serde::{Serialize, Serializer};
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::answer::Reacted;
+use crate::view::{View, size};
+
+/// A part of an answer, as JSON.
+#[derive(Clone)]
+pub struct Encoded {
+    json: Rc<RawValue>,
+    /// What it counts for.
+    pub size: usize,
+}
+
+/// Of the posts that one round has told of, by their numbers.
+#[derive(Default)]
+pub struct Encodings(Map<Number, Forms>);
+
+struct Forms {
+    /// Its room's last number, revision and change. It holds while these stay.
+    state: (Number, u64, Option<Number>),
+    mentions: BTreeSet<Mention>,
+    /// Each of them sees their own reactions marked.
+    reactors: Vec<AccountId>,
+    /// For one whom it may mention and does not, for one whom it does, and for its author.
+    forms: [Option<Option<Encoded>>; 3],
+}
+
+impl Encoded {
+    fn new(part: &impl Serialize) -> Self {
+        Self { json: to_raw_value(part).expect("an answer is JSON").into(), size: size(part) }
+    }
+}
+
+impl Serialize for Encoded {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.json.serialize(serializer)
+    }
+}
+
+impl Encodings {
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    pub fn message(&mut self, view: View, kept: &Kept) -> Result<Encoded> {
+        let encode = || Ok(Some(Encoded::new(&view.message(kept)?)));
+        Ok(self.share(view, kept, kept.message.post.id, encode)?.expect("it has been encoded"))
+    }
+
+    /// What `tell` makes of a reaction to the message `target`.
+    pub fn reaction(
+        &mut self,
+        view: View,
+        kept: &Kept,
+        target: RecordId,
+        tell: impl FnOnce() -> Result<Option<Reacted>>,
+    ) -> Result<Option<Encoded>> {
+        self.share(view, kept, target, || Ok(tell()?.as_ref().map(Encoded::new)))
+    }
+
+    fn share(
+        &mut self,
+        view: View,
+        kept: &Kept,
+        message: RecordId,
+        encode: impl FnOnce() -> Result<Option<Encoded>>,
+    ) -> Result<Option<Encoded>> {
+        let (me, post, room) =
+            (view.asker.account, &kept.message.post, view.timeline.room(kept.room));
+        if !view.account().ignored.is_empty() || view.messages.is_busy(kept.room) {
+            return encode();
+        }
+        let state = (room.number, room.revision, view.messages.room_change(kept.room));
+        if self.0.get(&kept.number).is_none_or(|it| it.state != state) {
+            let text = if message == post.id { view.timeline.text(kept)?.0 } else { None };
+            let mentions = text::mentions(&post.body.content, &text.unwrap_or_default());
+            let reactors =
+                view.timeline.reactions(kept.room, message)?.iter().map(|it| it.1).collect();
+            self.0.insert(
+                kept.number,
+                Forms { state, mentions, reactors, forms: Default::default() },
+            );
+        }
+        let Forms { mentions, reactors, forms, .. } = &mut self.0[&kept.number];
+        let form = match mentions.is_empty() {
+            _ if reactors.contains(&me) => return encode(),
+            true => 0,
+            false if post.author == me => 2,
+            false => usize::from(view.answers_to_any(kept, mentions)),
+        };
+        if forms[form].is_none() {
+            forms[form] = Some(encode()?);
+        }
+        Ok(forms[form].clone().flatten())
+    }
+}
