@@ -8,7 +8,7 @@ mod tests;
 mod wal;
 
 use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::OpenOptions;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -35,6 +35,8 @@ pub struct Database {
     serial: Cell<Option<i32>>,
     /// Of what each row is that could not be decoded.
     damage: RefCell<BTreeSet<String>>,
+    /// By their rows: the [deferred](Self::defer) statements, each with its text.
+    deferred: RefCell<BTreeMap<i64, (&'static str, String)>>,
 }
 
 /// What the writes since the last commit are.
@@ -120,7 +122,7 @@ impl Database {
     }
 
     fn prepare(path: &Path, connection: Connection, schema: &str, latest: u32) -> Result<Self> {
-        connection.set_prepared_statement_cache_capacity(64);
+        connection.set_prepared_statement_cache_capacity(128);
         // It would otherwise compile a statement again for each new value of a range.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         explained(&connection, || {
@@ -138,8 +140,8 @@ impl Database {
     }
 
     fn new(path: &Path, connection: Connection) -> Self {
-        let (is_plain, writes, syncs, serial, damage) = Default::default();
-        Self { path: path.into(), connection, is_plain, writes, syncs, serial, damage }
+        let (is_plain, writes, syncs, serial, damage, deferred) = Default::default();
+        Self { path: path.into(), connection, is_plain, writes, syncs, serial, damage, deferred }
     }
 
     /// Names the file in any error.
@@ -170,6 +172,18 @@ impl Database {
             return Ok(());
         }
         self.unless_optional(self.naming(|| self.execute(sql, params).map(drop)))
+    }
+
+    /// Writes a row's `text` at the next commit or [flush](Self::flush), together with others in the order of their rows.
+    pub fn defer(&self, sql: &'static str, row: i64, text: String) {
+        self.deferred.borrow_mut().insert(row, (sql, text));
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        self.deferred
+            .take()
+            .into_iter()
+            .try_for_each(|(row, (sql, text))| self.write(sql, (row, text)).map(drop))
     }
 
     fn unless_optional(&self, result: Result<()>) -> Result<()> {
@@ -247,6 +261,7 @@ impl Database {
 
     pub fn commit(&self) -> Result<()> {
         ensure!(!self.is_deleted(), "{} is gone, so the node writes it again", self.path.display());
+        self.flush()?;
         self.unless_optional(self.end_transaction("COMMIT"))?;
         self.writes.take();
         Ok(())
@@ -340,7 +355,10 @@ impl Database {
 
     pub fn save(&self, Saved { key, value, .. }: Saved) -> Result<()> {
         match value {
-            Some(value) => self.write("REPLACE INTO saved VALUES (?, ?)", (key, value)),
+            Some(value) => {
+                let sql = "INSERT INTO saved VALUES (?, ?) ON CONFLICT DO UPDATE SET value = ?2";
+                self.write(sql, (key, value))
+            }
             None => self.write("DELETE FROM saved WHERE key = ?", [key]),
         }
         .map(drop)

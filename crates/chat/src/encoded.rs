@@ -22,9 +22,15 @@ pub struct Encoded {
     pub size: usize,
 }
 
-/// Of the posts that one round has told of, by their numbers.
+/// They start afresh once they take so many bytes.
+const MAX_BYTES: usize = 8 << 20;
+
+/// Of the posts that have just been told of.
 #[derive(Default)]
-pub struct Encodings(Map<Number, Forms>);
+pub struct Encodings {
+    by_number: Map<Number, Forms>,
+    bytes: usize,
+}
 
 struct Forms {
     /// Its room's last number, revision and change. It holds while these stay.
@@ -50,7 +56,7 @@ impl Serialize for Encoded {
 
 impl Encodings {
     pub fn clear(&mut self) {
-        self.0.clear();
+        *self = Self::default();
     }
 
     pub fn message(&mut self, view: View, kept: &Kept) -> Result<Encoded> {
@@ -81,18 +87,21 @@ impl Encodings {
         if !view.account().ignored.is_empty() || view.messages.is_busy(kept.room) {
             return encode();
         }
+        if self.bytes > MAX_BYTES {
+            self.clear();
+        }
         let state = (room.number, room.revision, view.messages.room_change(kept.room));
-        if self.0.get(&kept.number).is_none_or(|it| it.state != state) {
+        if self.by_number.get(&kept.number).is_none_or(|it| it.state != state) {
             let text = if message == post.id { view.timeline.text(kept)?.0 } else { None };
             let mentions = text::mentions(&post.body.content, &text.unwrap_or_default());
             let reactors =
                 view.timeline.reactions(kept.room, message)?.iter().map(|it| it.1).collect();
-            self.0.insert(
+            self.by_number.insert(
                 kept.number,
                 Forms { state, mentions, reactors, forms: Default::default() },
             );
         }
-        let Forms { mentions, reactors, forms, .. } = &mut self.0[&kept.number];
+        let Forms { mentions, reactors, forms, .. } = &mut self.by_number[&kept.number];
         let form = match mentions.is_empty() {
             _ if reactors.contains(&me) => return encode(),
             true => 0,
@@ -100,7 +109,8 @@ impl Encodings {
             false => usize::from(view.answers_to_any(kept, mentions)),
         };
         if forms[form].is_none() {
-            forms[form] = Some(encode()?);
+            let encoded = forms[form].insert(encode()?);
+            self.bytes += size_of::<Forms>() + encoded.as_ref().map_or(0, |it| it.json.get().len());
         }
         Ok(forms[form].clone().flatten())
     }

@@ -33,6 +33,11 @@ pub trait Host {
     fn note_shown(&self, room: RoomId, sent_at: Stamp);
     /// Signs and encrypts a payload in the node's name.
     fn seal(&self, topic: Topic, sent_at: Stamp, payload: &[u8]) -> Result<Record, Refusal>;
+    /// The same for payloads that are not too long, and whose times are new. They may share signatures.
+    fn seal_all(&self, drafts: Vec<(Topic, Stamp, &[u8])>) -> Vec<Record> {
+        let seal = |(topic, sent_at, payload)| self.seal(topic, sent_at, payload).expect("it fits");
+        drafts.into_iter().map(seal).collect()
+    }
 
     /// Does long `work` beside the engine.
     fn spawn(&self, name: &str, work: Box<dyn FnOnce() + Send>) -> io::Result<Task>;

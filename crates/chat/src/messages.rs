@@ -117,11 +117,17 @@ impl Messages {
         self.account_changes.get(&account).copied()
     }
 
-    pub fn keep(&mut self, driver: &mut Driver, room: RoomId, message: Message) -> Result<()> {
+    /// If it `is_in_order`, no earlier message comes with it, so it may be placed at once.
+    pub fn keep(
+        &mut self,
+        driver: &mut Driver,
+        room: RoomId,
+        message: Message,
+        is_in_order: bool,
+    ) -> Result<Option<Placed>> {
         let post = &message.post;
         self.recall_deletion(driver, room, post.id, post.author, message.published)?;
         let is_shown = driver.shows(room, message.origin, &post.byline());
-        let is_told = self.is_told(driver, room, &message, is_shown);
         let edited = post.body.content.amendment().filter(|it| it.emoji.is_none());
         self.erase_if_retracted(
             driver,
@@ -129,7 +135,17 @@ impl Messages {
             edited.map_or(post.id, |it| it.message),
             post.author,
         )?;
-        self.timeline.keep(room, message, is_shown, is_told).map(drop)
+        let Room { end, has_history, .. } = self.timeline.room(room);
+        let is_next = is_in_order
+            && has_history
+            && !self.timeline.unplaced.contains(&room)
+            && self.may_place(driver, room);
+        if is_next && is_shown && post.body.content.amendment().is_none() {
+            let placed = Placed { sent_at: message.sent_at, end };
+            return self.timeline.keep_at_end(room, message).map(|()| Some(placed));
+        }
+        let is_told = self.is_told(driver, room, &message, is_shown);
+        self.timeline.keep(room, message, is_shown, is_told).map(|()| None)
     }
 
     /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
@@ -204,11 +220,14 @@ impl Messages {
         self.timeline.erase_next(is_retracted, wrapping::blank)
     }
 
-    /// Those that have messages to place. The topics of a room that has moved are read side by side, and must not
-    /// be shown so.
+    /// Those that have messages to place.
     pub fn placeable(&self, driver: &Driver) -> Vec<RoomId> {
-        let unplaced = self.timeline.unplaced.iter().copied();
-        unplaced.filter(|it| !self.is_busy(*it) && !driver.is_catching_up(*it)).collect()
+        self.timeline.unplaced.iter().copied().filter(|it| self.may_place(driver, *it)).collect()
+    }
+
+    /// The topics of a room that has moved are read side by side, and must not be shown so.
+    fn may_place(&self, driver: &Driver, room: RoomId) -> bool {
+        !self.is_busy(room) && !driver.is_catching_up(room)
     }
 
     /// Places what has come, or a part of a large backlog, which leaves the room busy.

@@ -1,9 +1,10 @@
 //! The node's accounts and rooms as they now stand. The parts above are lent this, and never each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chat_store::record_copy::{self, RecordCopy};
@@ -18,6 +19,10 @@ use crate::host::{Driver, Host};
 use crate::messages::Messages;
 use crate::notes::Notes;
 use crate::uplink::{Uplink, network};
+
+const KEEP_FOLLOWERS: Duration = Duration::from_secs(10);
+
+type Followers = Rc<[Arc<User>]>;
 
 #[derive(Clone)]
 pub struct Files {
@@ -45,6 +50,7 @@ pub struct Model {
     pub uplink: Uplink,
     /// How many the driver has been given.
     requests: u64,
+    followers: HashMap<RoomId, (base::Instant, Followers), base::Hasher>,
 }
 
 impl Model {
@@ -83,6 +89,7 @@ impl Model {
             messages,
             notes,
             requests: 0,
+            followers: HashMap::default(),
         })
     }
 
@@ -100,6 +107,26 @@ impl Model {
     /// The users who pay for a read.
     pub fn readers(&self, ticket: Ticket) -> Vec<Arc<User>> {
         self.driver.readers(ticket).into_iter().filter_map(|it| self.accounts.user(it)).collect()
+    }
+
+    /// The same for a stream, which asks for each message. They are found anew when they change, and now and then.
+    pub fn followers(&mut self, ticket: Ticket) -> Followers {
+        let Some(room) = ticket.room() else { return self.readers(ticket).into() };
+        let now = self.clock().instant();
+        if let Some((_, known)) = self.followers.get(&room).filter(|it| now < it.0) {
+            return known.clone();
+        }
+        let all = Rc::from(self.readers(ticket));
+        self.followers.insert(room, (now + KEEP_FOLLOWERS, Rc::clone(&all)));
+        all
+    }
+
+    /// Those of this room may have changed, or with `None` those of any.
+    pub fn forget_followers(&mut self, room: Option<RoomId>) {
+        match room {
+            Some(room) => _ = self.followers.remove(&room),
+            None => self.followers = HashMap::default(),
+        }
     }
 
     pub fn commit(&mut self) -> Result<()> {

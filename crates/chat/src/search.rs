@@ -89,7 +89,7 @@ impl Searches {
         let mut query = Query::parse(text);
         query.author = search.from.as_ref().map(|it| view.find_account(it)).transpose()?;
         if search.mentions {
-            query.mentions = view.aliases();
+            query.mentions = view.aliases().as_ref().clone();
             query.mentions.insert(Mention::everybody(), ALWAYS);
         }
         if let Some(name) = &search.channel {

@@ -313,8 +313,11 @@ fn tell(
         return Ok(encoded.map_or(0, |it| updates.reactions.push_mut(it).size));
     }
     // A deletion names the lines of the records that give a reaction, and this one may take it back.
-    let (Some(standing), Some(target)) = (standing()?, view.visible(room, message)?) else { return Ok(0) };
-    let aside = reacted()?.and_then(|it| Aside::reaction(standing.message.post.id, view.channel_of(&target), it));
+    let (Some(standing), Some(target)) = (standing()?, view.visible(room, message)?) else {
+        return Ok(0);
+    };
+    let aside = reacted()?
+        .and_then(|it| Aside::reaction(standing.message.post.id, view.channel_of(&target), it));
     Ok(aside.map_or(0, |it| push(&mut updates.asides, it)))
 }
 

@@ -79,6 +79,24 @@ async fn a_crowd_that_keeps_resuming_over_chapters_gets_every_late_message_from_
 }
 
 #[test]
+fn the_bench_finds_every_answer_right_in_rooms_by_push_and_then_by_long_polls() {
+    use lab::rooms::{Following, Workload, run};
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/rooms.toml");
+    let mut workload = Workload::load(file.as_ref()).unwrap().unwrap();
+    let rooms = &mut workload.rooms;
+    (rooms.users, rooms.other_users, rooms.rooms_a_user, rooms.members) = (9, 3, 2, 6);
+    (rooms.messages_per_s, rooms.mentions, workload.duration_s) = (100.0, 0.3, 1.0);
+    let (binary, dir) = (env!("CARGO_BIN_EXE_ledgerpost").into(), tempfile::tempdir().unwrap());
+    let (settings, record, adversary_cores) = Default::default();
+    let options =
+        lab::bench::Options { binary, dir: dir.path().into(), settings, record, adversary_cores };
+    for following in [Following::Pushed, Following::LongPoll] {
+        let report = run(&workload, following, &options).unwrap();
+        assert!(report.violations.is_empty() && report.deliveries > 0, "{}", report.render(false));
+    }
+}
+
+#[test]
 fn the_bench_finds_that_a_community_hears_everything_across_a_crash() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/community.toml");
     let mut workload = lab::community::Workload::load(file.as_ref()).unwrap().unwrap();

@@ -35,8 +35,16 @@ pub enum Mention {
 /// Its runs of letters and digits, without case or accents. In a script that has no spaces each character
 /// is a word, so a phrase finds any part of a sentence.
 pub fn words(text: &str) -> Vec<String> {
-    let (mut words, mut length) = (Vec::<String>::new(), 0);
     let text = uncoloured(text);
+    if !text.is_ascii() {
+        return any_words(&text);
+    }
+    let runs = text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
+    runs.map(|it| it[..it.len().min(MAX_WORD)].to_ascii_lowercase()).collect()
+}
+
+fn any_words(text: &str) -> Vec<String> {
+    let (mut words, mut length) = (Vec::<String>::new(), 0);
     // A sign such as ™ would otherwise become letters of the word before it.
     let letters =
         text.chars().map(|it| if it.is_alphanumeric() || is_xid_continue(it) { it } else { ' ' });

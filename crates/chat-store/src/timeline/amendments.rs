@@ -21,17 +21,22 @@ pub struct Outlived {
 
 impl Timeline {
     /// Notes whether this copy of a post outlives an amendment, or is one that its message outlives.
-    pub(super) fn note_lifetime(&mut self, room: RoomId, copy: &Message) -> Result<()> {
+    /// Returns whether the post has any.
+    pub(super) fn note_lifetime(&mut self, room: RoomId, copy: &Message) -> Result<bool> {
+        let mut found = None;
         let is_outliving = match copy.post.body.content.amendment() {
             Some(it) => self.last_copy(room, it.message)?.is_some_and(|it| it.1 > copy.published),
             None => {
-                let sql = "SELECT 1 FROM posts INDEXED BY amendments WHERE room = ? AND target = ? AND published < ?";
-                let values = (self.room(room).key, copy.post.id.0.0, integer(copy.published.0));
-                self.rows(room).one(sql, values, |_| Ok(()))?.is_some()
+                let sql = "SELECT published FROM posts INDEXED BY amendments WHERE room = ? AND target = ?";
+                self.rows(room).scan(sql, (self.room(room).key, copy.post.id.0.0), |row| {
+                    found = Some(Stamp(number(row, 0)?));
+                    Ok(found >= Some(copy.published))
+                })?;
+                found.is_some_and(|it| it < copy.published)
             }
         };
         self.outliving.extend(is_outliving.then_some(room));
-        Ok(())
+        Ok(found.is_some())
     }
 
     /// Those that are shown, of shown messages. Edits that were last published before `due` come first, and then the oldest.

@@ -61,7 +61,7 @@ impl Timeline {
         let sql = "SELECT room, account, joined, number, passed, owed, closed FROM arrivals WHERE room = ?";
         for row in self.database.all(sql, [self.room(room).key], |row| Ok(read(row)))? {
             match row {
-                Ok((key, arrival)) => _ = self.arrivals.insert(key, arrival),
+                Ok((key, arrival)) => self.hold_arrival(key, arrival),
                 Err(_) => self.set_aside(room),
             }
         }
@@ -133,7 +133,8 @@ impl Timeline {
 
     /// Whether the account's cursors have passed any room only from beyond this one.
     pub fn has_passed_beyond(&self, account: AccountId, cursor: Number) -> bool {
-        self.arrivals.range((account, 0)..(account, i64::MAX)).any(|it| it.1.passed > Some(cursor))
+        let all = || self.arrivals.range((account, 0)..(account, i64::MAX));
+        self.passers.contains(&account) && all().any(|it| it.1.passed > Some(cursor))
     }
 
     fn pass_key(&mut self, room: i64, account: AccountId, cursor: Number) -> Result<()> {
@@ -221,8 +222,13 @@ impl Timeline {
         self.arrivals.get(&(account, self.room(room).key)).copied()
     }
 
+    fn hold_arrival(&mut self, key: (AccountId, i64), it: Arrival) {
+        self.passers.extend(it.passed.map(|_| key.0));
+        self.arrivals.insert(key, it);
+    }
+
     fn set_arrival(&mut self, room: i64, account: AccountId, it: Arrival) -> Result<()> {
-        self.arrivals.insert((account, room), it);
+        self.hold_arrival((account, room), it);
         let [joined, number, owed] = [it.joined.0, it.number.0, it.owed.0].map(integer);
         let row =
             (room, account.0.0, joined, number, it.passed.map(integer), owed, integer(it.closed));

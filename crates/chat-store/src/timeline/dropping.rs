@@ -30,7 +30,7 @@ impl Timeline {
         (room.has_history, room.is_inherited) = (false, false);
         room.revision += 1;
         self.forgotten.insert(old);
-        self.unsaved.insert(id);
+        self.rewrite(id);
         self.unplaced.remove(&id);
         self.expiring.remove(&id);
         self.digests.remove(&id);
@@ -73,7 +73,7 @@ impl Timeline {
 
     fn delete(&self, row: i64) -> Result<()> {
         let words = "DELETE FROM words WHERE rowid = (SELECT position FROM posts WHERE rowid = ?)";
-        self.database.write(words, [row])?;
+        self.words()?.write(words, [row])?;
         self.database.write("DELETE FROM posts WHERE rowid = ?", [row]).map(drop)
     }
 }

@@ -112,6 +112,7 @@ impl Timeline {
         let body = codec::encode(&post.body);
         let record = [&post.author.0.0[..], &checksum(post.id, &body), &body].concat();
         self.erasing.is_logged = true;
+        self.rewrite(kept.room);
         self.database.write("UPDATE posts SET record = ? WHERE rowid = ?", (record, row)).map(drop)
     }
 

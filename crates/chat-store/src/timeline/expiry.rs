@@ -59,7 +59,8 @@ impl Timeline {
         );
         let values = (key, through, after.0, after.1, except);
         let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
-        self.room_mut(id)?.revision += self.database.write(&words, values)? as u64;
+        self.rewrite(id);
+        self.room_mut(id)?.revision += self.words()?.write(&words, values)? as u64;
         self.erasing.is_logged |= self.database.write(&format!("DELETE {posts}"), values)? > 0;
         self.forget_digests(id, Stamp(0)..=Stamp((through + 1).cast_unsigned()));
         if let Some(last) = seen.get(A_PART - 1) {

@@ -12,7 +12,8 @@ use rooms::text::{self, Mention};
 use rooms::{AccountId, ChannelId, Position, RecordId, RoomId};
 
 use super::reading::place;
-use super::{COLUMNS, Kept, Timeline, integer, kept, number};
+use super::recent::Post;
+use super::{COLUMNS, Database, Kept, Timeline, integer, kept, number};
 
 /// A shorter word is not taken for the start of others.
 const MIN_PREFIX: usize = 3;
@@ -101,23 +102,32 @@ impl Query {
 }
 
 impl Timeline {
+    /// The file, for a statement on the index.
+    pub(super) fn words(&self) -> Result<&Database> {
+        self.database.flush().map(|()| &self.database)
+    }
+
     /// Makes the index agree with a message that has its position.
     pub(super) fn index(&mut self, kept: &Kept) -> Result<()> {
-        let position = kept.position.map(integer);
         if !kept.is_shown {
-            return self.database.write("DELETE FROM words WHERE rowid = ?", [position]).map(drop);
+            let position = kept.position.map(integer);
+            return self.words()?.write("DELETE FROM words WHERE rowid = ?", [position]).map(drop);
         }
-        let text = self.text(kept)?.0.unwrap_or_default();
+        self.index_text(kept, &self.text(kept)?.0.unwrap_or_default()).map(drop)
+    }
+
+    /// The same for a shown one that has this `text`. Returns its mentions.
+    pub(super) fn index_text(&mut self, kept: &Kept, text: &str) -> Result<BTreeSet<Mention>> {
         if text.len() > SHORT {
             self.indexing.long += text.len();
             if self.indexing.long > LONG_A_ROUND || self.unindexed.contains(&kept.room) {
                 self.unindexed.insert(kept.room);
-                let row = (self.room(kept.room).key, position);
+                let row = (self.room(kept.room).key, kept.position.map(integer));
                 self.database.write("REPLACE INTO unindexed VALUES (?, ?)", row)?;
-                return self.write_terms(kept, &text, &[]);
+                return Ok(self.add_terms(kept, text, &[]));
             }
         }
-        self.write_terms(kept, &text, &words(kept, &text))
+        Ok(self.add_terms(kept, text, &words(kept, text)))
     }
 
     /// Indexes one message that was left for later. Returns whether there may be more.
@@ -138,22 +148,28 @@ impl Timeline {
         self.database.write(sql, [key, integer(position)])?;
         if let Some(kept) = self.shown_at(room, position)?.filter(Kept::is_placed) {
             let text = self.text(&kept)?.0.unwrap_or_default();
-            self.write_terms(&kept, &text, &words(&kept, &text))?;
+            self.add_terms(&kept, &text, &words(&kept, &text));
+            self.database.flush()?;
         }
         Ok(true)
     }
 
-    fn write_terms(&self, kept: &Kept, text: &str, words: &[String]) -> Result<()> {
+    fn add_terms(&self, kept: &Kept, text: &str, words: &[String]) -> BTreeSet<Mention> {
         let (room, post) = (self.room(kept.room).key, &kept.message.post);
-        let mentions = text::mentions(&post.body.content, text);
-        let terms = words
-            .iter()
-            .map(|it| word(room, it))
-            .chain(mentions.iter().map(|it| mention(room, it)));
+        let (mentions, start) = (text::mentions(&post.body.content, text), word(room, ""));
         let answered = post.body.content.answers().map(|(to, _)| reply(room, to));
-        let terms: Vec<_> = terms.chain([author(room, post.author)]).chain(answered).collect();
-        let row = (kept.position.map(integer), terms.join(" "));
-        self.database.write("REPLACE INTO words (rowid, terms) VALUES (?, ?)", row).map(drop)
+        let others = mentions.iter().map(|it| mention(room, it)).chain([author(room, post.author)]);
+        let mut terms = String::with_capacity(2 * text.len() + 64);
+        words.iter().for_each(|word| terms.extend([&start, word, " "]));
+        others.chain(answered).for_each(|term| terms.extend([&term, " "]));
+        let position = kept.position.expect("only a placed message is indexed");
+        // FTS5 begins a segment whenever a row is below the last, or another statement comes between.
+        self.database.defer(
+            "REPLACE INTO words (rowid, terms) VALUES (?, ?)",
+            integer(position),
+            terms,
+        );
+        mentions
     }
 
     /// Gives the positions and ids of the shown replies `below` a position, the latest first, while `take` wants more.
@@ -167,6 +183,7 @@ impl Timeline {
             "SELECT {COLUMNS} FROM posts INDEXED BY by_position WHERE position IN
                 (SELECT rowid FROM words WHERE words MATCH ? AND rowid < ?) ORDER BY position DESC"
         );
+        self.database.flush()?;
         let values = (reply(self.room(to.room).key, to.message.post.id), integer(below));
         self.rows(to.room).scan(&sql, values, |row| {
             kept(to.room, row).map(|it| take(it.position.unwrap_or_default(), it.message.post.id))
@@ -190,6 +207,26 @@ impl Timeline {
         positions: Range<Position>,
         mut take: impl FnMut(Position, AccountId) -> bool,
     ) -> Result<()> {
+        if query.phrases.is_empty()
+            && query.author.is_none()
+            && let Some(all) = self.recent_from(room, positions.start)
+        {
+            for (position, Post { kept, mentions, .. }) in
+                all.rev().filter(|it| it.0 < positions.end)
+            {
+                let post = &kept.message.post;
+                let is_match = mentions
+                    .iter()
+                    .filter_map(|it| query.mentions.get(it))
+                    .any(|it| it.contains(&position))
+                    && query.channel.is_none_or(|it| it == post.body.label.channel);
+                if is_match && !take(position, post.author) {
+                    break;
+                }
+            }
+            return Ok(());
+        }
+        self.database.flush()?;
         let sql = "SELECT position, author FROM words CROSS JOIN posts INDEXED BY in_order
             WHERE words MATCH ? AND words.rowid >= ? AND words.rowid < ?
                 AND room = ? AND position = words.rowid AND shown = 1 AND target IS NULL

@@ -120,6 +120,11 @@ impl Timeline {
         after: Position,
         mut take: impl FnMut(Position, AccountId, ChannelId) -> bool,
     ) -> Result<()> {
+        if let Some(all) = self.recent_from(room, after + 1) {
+            let mut all = all.map(|(position, it)| (position, &it.kept.message.post));
+            all.all(|(position, it)| take(position, it.author, it.body.label.channel));
+            return Ok(());
+        }
         let sql = "SELECT position, author, ifnull(channel, 0) FROM posts INDEXED BY in_order
             WHERE room = ? AND position > ? AND shown = 1 AND target IS NULL ORDER BY position";
         self.rows(room).scan(sql, (self.room(room).key, integer(after)), |row| {
@@ -137,6 +142,12 @@ impl Timeline {
         except: &[AccountId],
         most: u32,
     ) -> Result<u32> {
+        if let (Part::Channel(channel), Some(all)) = (part, self.recent_from(room, after + 1)) {
+            let all = all.map(|it| &it.1.kept.message.post);
+            let others =
+                all.filter(|it| it.body.label.channel == channel && !except.contains(&it.author));
+            return Ok(others.take(most as usize).count() as u32);
+        }
         let mut count = 0;
         if most > 0 {
             self.walk_in(room, part, after + 1..Position::MAX, Direction::Newer, |_, author| {

@@ -117,13 +117,23 @@ impl Timeline {
         since: Stamp,
         span: Range<i64>,
     ) -> Result<(u32, u32)> {
-        // Nothing is published before it is sent, so no earlier span's digest depends on `since`.
-        if span.end >= integer(since.0) {
+        // Nothing is published before it is sent, so only the first span's digest depends on `since`.
+        if span.end > integer(since.0) {
             return self.digest(room, since, &span);
         }
+        // The second ends at `since`, which moves. A busy room has thousands in it, so only the difference is read.
         let mut cached = self.digests.remove(&room).unwrap_or_default();
-        let known = cached.iter().position(|it| it.0 == span).map(|at| cached.remove(at).1);
-        let digest = known.map_or_else(|| self.digest(room, since, &span), Ok)?;
+        let is_near = |it: &Range<i64>| {
+            it.start == span.start && (it.end == span.end || span.end == integer(since.0))
+        };
+        let known = cached.iter().position(|it| is_near(&it.0)).map(|at| cached.remove(at));
+        let (end, (count, sum)) =
+            known.map_or((span.start, (0, 0)), |(span, digest)| (span.end, digest));
+        let between = end.min(span.end)..end.max(span.end);
+        let (more, added) =
+            if between.is_empty() { (0, 0) } else { self.digest(room, Stamp::MAX, &between)? };
+        let join = if end <= span.end { u32::wrapping_add } else { u32::wrapping_sub };
+        let digest = (join(count, more), join(sum, added));
         cached.insert(0, (span, digest));
         cached.truncate(MAX_CACHED);
         self.digests.insert(room, cached);

@@ -5,7 +5,8 @@
 //! the node first read it, its *history*, is placed by its times. Whatever comes later goes to the end.
 //!
 //! A post gets the next *number* whenever it changes what is shown. So all that is new since any moment
-//! is one range of an index, and nothing waits in memory for a client that reads slowly.
+//! is one range of an index, and nothing waits in memory for a client that reads slowly. The recent ones are
+//! there too.
 //!
 //! Positions keep close to the time in microseconds. Numbers count up from a random start, far above any
 //! time, so a cursor of a lost file or of another node is not taken for one of this file.
@@ -20,6 +21,7 @@ mod labels;
 mod lookup;
 mod marks;
 mod reading;
+mod recent;
 mod retractions;
 mod reviews;
 mod rows;
@@ -29,9 +31,10 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use base::{MessageId, NodeId, Stamp};
+use base::{Instant, MessageId, NodeId, Stamp};
 use clock::Clock;
 use rooms::record::Signed;
 use rooms::{Account, Message, Number, Position, RecordId, RoomId};
@@ -53,6 +56,7 @@ pub const FILE: &str = "rooms.db";
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
+    PRAGMA wal_autocheckpoint = 4096;
     PRAGMA cache_size = -32000;
     PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS rooms (
@@ -151,6 +155,9 @@ const AWAITED: Number = Number(i64::MAX as u64);
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
 /// so it gives out none again that a power cut took, whatever the clock says.
 const UNSYNCED: u64 = 250_000;
+/// The syncs of read marks take one part in so many of the time, however slow the disk.
+const SYNC_SHARES: u32 = 5;
+const LONGEST_SYNC_PAUSE: Duration = Duration::from_millis(100);
 const COLUMNS: &str =
     "rowid, origin, sent_at, shown, number, position, late, record, published, id";
 
@@ -158,10 +165,13 @@ pub struct Timeline {
     pub database: Database,
     clock: Clock,
     seed: u64,
-    rooms: HashMap<RoomId, Room>,
+    rooms: HashMap<RoomId, Room, base::Hasher>,
+    recent: recent::Recent,
     unsaved: BTreeSet<RoomId>,
     digests: HashMap<RoomId, marks::Digests>,
     arrivals: arrivals::Arrivals,
+    /// The accounts whose cursors may have passed a room.
+    passers: base::Set<rooms::AccountId>,
     imports: arrivals::Imports,
     /// The millisecond in which a message was last placed, and the rooms that got one in it.
     just_placed: (u64, BTreeSet<RoomId>),
@@ -173,6 +183,10 @@ pub struct Timeline {
     synced: Number,
     /// The next commit has something that no read could bring back, and so waits for the disk.
     pub must_sync: bool,
+    /// It has such a thing that can wait for company: a read mark, whose answer waits too.
+    pub owes_sync: bool,
+    /// That is synced no earlier.
+    pub next_sync: Instant,
     /// This start has made the file.
     pub is_new: bool,
     /// The number at this start.
@@ -200,6 +214,8 @@ pub struct Timeline {
     pub news: BTreeSet<RoomId>,
     /// Those that have been [set aside](Self::set_aside).
     pub damaged: BTreeSet<RoomId>,
+    /// The table `retractions` may have rows.
+    has_retractions: bool,
     /// The id in a row of `rooms` is damaged.
     has_nameless_room: bool,
 }
@@ -226,6 +242,7 @@ pub struct Room {
     pub revision: u64,
 }
 
+#[derive(Clone)]
 pub struct Kept {
     row: i64,
     pub room: RoomId,
@@ -264,10 +281,12 @@ impl Timeline {
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
                 OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
             dropped, key IN inherited, EXISTS (SELECT 1 FROM unindexed WHERE room = key),
-            EXISTS (SELECT 1 FROM reviews WHERE room = key), key IN (SELECT room FROM expiries) FROM rooms";
+            EXISTS (SELECT 1 FROM reviews WHERE room = key), key IN (SELECT room FROM expiries),
+            (SELECT max(position) FROM posts INDEXED BY in_order WHERE room = key AND shown = 1 AND target IS NULL)
+            FROM rooms";
         let read = |row: &Row| {
             let (key, has_history) = (row.get(1)?, row.get(2)?);
-            let end = Position(unsigned(row, 3)?.unwrap_or(0));
+            let end = Position(unsigned(row, 3)?.max(unsigned(row, 11)?).unwrap_or(0));
             let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(now.0));
             let dropped = Position(unsigned(row, 6)?.unwrap_or(0));
             let room = Room { is_inherited: row.get(7)?, number: first, ..Room::default() };
@@ -286,6 +305,7 @@ impl Timeline {
         let mut timeline = Self {
             imports: arrivals::load_imports(&database)?,
             forgotten: dropping::load_forgotten(&database)?,
+            has_retractions: database.one("SELECT 1 FROM retractions", [], |_| Ok(()))?.is_some(),
             number: first,
             is_new: last.is_none(),
             first,
@@ -317,16 +337,20 @@ impl Timeline {
             database,
             clock,
             seed: 0,
-            rooms: HashMap::new(),
+            rooms: HashMap::default(),
+            recent: recent::Recent::default(),
             unsaved: BTreeSet::new(),
             digests: HashMap::new(),
             arrivals: arrivals::Arrivals::default(),
+            passers: base::Set::default(),
             imports: arrivals::Imports::default(),
             just_placed: Default::default(),
             number: Number::ZERO,
             saved: Number::ZERO,
             synced: Number::ZERO,
             must_sync: false,
+            owes_sync: false,
+            next_sync: Instant::default(),
             is_new: false,
             first: Number::ZERO,
             born: Number::ZERO,
@@ -342,6 +366,7 @@ impl Timeline {
             reviewed: HashMap::new(),
             news: BTreeSet::new(),
             damaged: BTreeSet::new(),
+            has_retractions: true,
             has_nameless_room: false,
         }
     }
@@ -412,9 +437,12 @@ impl Timeline {
             self.database.write("REPLACE INTO runs VALUES (?, ?)", run)?;
         }
         self.database.commit()?;
-        if std::mem::take(&mut self.must_sync) || self.number > self.synced + UNSYNCED {
+        let is_due = self.owes_sync && self.next_sync <= self.clock.instant();
+        if std::mem::take(&mut self.must_sync) || is_due || self.number > self.synced + UNSYNCED {
+            let start = self.clock.instant();
             self.database.sync()?;
-            self.synced = self.number;
+            (self.synced, self.owes_sync) = (self.number, false);
+            self.next_sync = start + LONGEST_SYNC_PAUSE.min(self.clock.since(start) * SYNC_SHARES);
         }
         self.truncate_log()
     }

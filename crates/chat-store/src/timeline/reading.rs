@@ -35,6 +35,9 @@ pub type Numbered = (Number, RoomId, i64);
 impl Timeline {
     /// Whether or not it is shown.
     pub fn post(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        if let Some(post) = self.recent_post(room, id) {
+            return Ok(Some(post.kept.clone()));
+        }
         self.find(room, "WHERE room = ? AND id = ?", (self.room(room).key, id.0.0))
     }
 
@@ -63,6 +66,9 @@ impl Timeline {
     }
 
     pub fn row(&self, room: RoomId, row: i64) -> Result<Kept> {
+        if let Some(kept) = self.recent_row(room, row) {
+            return Ok(kept.clone());
+        }
         self.find(room, "WHERE rowid = ?", [row])?.context(Damaged(room))
     }
 
@@ -92,6 +98,10 @@ impl Timeline {
         except: &[AccountId],
         most: u32,
     ) -> Result<u32> {
+        if let Some(all) = self.recent_from(room, after + 1) {
+            let others = all.filter(|it| !except.contains(&it.1.kept.message.post.author));
+            return Ok(others.take(most as usize).count() as u32);
+        }
         let condition = match except {
             [_] => "author != unhex(?3 ->> 0)",
             _ => "author NOT IN (SELECT unhex(value) FROM json_each(?3))",
@@ -112,6 +122,13 @@ impl Timeline {
         through: Number,
         most: usize,
     ) -> Result<Vec<(Number, i64)>> {
+        if let Some(all) = self.recent_since(room, after) {
+            return Ok(all
+                .map(|it| (it.number, it.row))
+                .take_while(|it| it.0 <= through)
+                .take(most)
+                .collect());
+        }
         let sql = "SELECT number, rowid FROM posts WHERE room = ? AND number > ? AND number <= ?
             ORDER BY number LIMIT ?";
         let range = (self.room(room).key, integer(after), integer(through), most as i64);
@@ -201,6 +218,9 @@ impl Timeline {
         index: &str,
         choice: &str,
     ) -> Result<Option<Kept>> {
+        if self.is_plain(room, message) {
+            return Ok(None);
+        }
         let clauses = format!(
             "INDEXED BY {index}
             WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND {choice}"
@@ -269,6 +289,9 @@ impl Timeline {
         room: RoomId,
         message: RecordId,
     ) -> Result<Vec<(String, AccountId, i64)>> {
+        if self.is_plain(room, message) {
+            return Ok(Vec::new());
+        }
         let sql = "SELECT emoji, author, rowid FROM posts INDEXED BY standing
             WHERE room = ? AND target = ? AND emoji IS NOT NULL AND stands = 1 ORDER BY emoji";
         self.rows(room).all(sql, (self.room(room).key, message.0.0), |row| {
@@ -285,12 +308,12 @@ impl Timeline {
         })
     }
 
-    /// When this node first tried to publish a message, if it has.
-    pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<Stamp>> {
-        let sql = "SELECT sent_at FROM posts WHERE room = ?1 AND id = ?2
-            UNION ALL SELECT sent_at FROM tries WHERE room = ?1 AND id = ?2";
+    /// When this node first tried to publish a message, if it has, and whether it has kept that since.
+    pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<(Stamp, bool)>> {
+        let sql = "SELECT sent_at, 1 FROM posts WHERE room = ?1 AND id = ?2
+            UNION ALL SELECT sent_at, 0 FROM tries WHERE room = ?1 AND id = ?2";
         let key = (self.room(room).key, id.0.0);
-        self.rows(room).one(sql, key, |row| Ok(Stamp(number(row, 0)?)))
+        self.rows(room).one(sql, key, |row| Ok((Stamp(number(row, 0)?), row.get(1)?)))
     }
 
     /// A few of those in `scope`, from 0 on, and where the next part begins. Their lengths do not add to its cost.
@@ -335,6 +358,19 @@ impl Timeline {
 }
 
 impl Kept {
+    /// One that has yet to get its row, its number and its position.
+    pub(super) fn new(room: RoomId, message: rooms::Message, is_shown: bool) -> Self {
+        Self {
+            row: 0,
+            room,
+            message,
+            is_shown,
+            number: Number::ZERO,
+            position: None,
+            is_late: false,
+        }
+    }
+
     /// Whether it is a message that has had its place in the room.
     pub fn is_placed(&self) -> bool {
         self.position.is_some() && self.message.post.body.content.amendment().is_none()

@@ -18,6 +18,7 @@ impl Timeline {
     ) -> Result<()> {
         let sql = "INSERT INTO retractions VALUES (?, ?, ?, ?4) ON CONFLICT DO UPDATE SET until = max(until, ?4)";
         let key = self.room_mut(room)?.key;
+        self.has_retractions = true;
         posts.iter().try_for_each(|id| {
             self.database.write(sql, (key, id.0.0, author.0.0, integer(until.0))).map(drop)
         })
@@ -25,9 +26,10 @@ impl Timeline {
 
     pub fn is_retracted(&self, room: RoomId, id: RecordId, author: AccountId) -> Result<bool> {
         let sql = "SELECT 1 FROM retractions WHERE room = ? AND id = ? AND author = ?";
-        Ok(self
-            .rows(room)
-            .one(sql, (self.room(room).key, id.0.0, author.0.0), |_| Ok(()))?
-            .is_some())
+        Ok(self.has_retractions
+            && self
+                .rows(room)
+                .one(sql, (self.room(room).key, id.0.0, author.0.0), |_| Ok(()))?
+                .is_some())
     }
 }

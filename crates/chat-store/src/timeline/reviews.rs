@@ -74,6 +74,7 @@ impl Timeline {
         for Listed { row, .. } in
             posts.iter().filter(|it| shows(it.origin, &it.post) != it.is_shown)
         {
+            self.rewrite(room);
             self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
             let kept = self.row(room, *row)?;
             self.forget_digests(room, kept.message.published..=kept.message.published);

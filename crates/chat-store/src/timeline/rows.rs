@@ -30,6 +30,7 @@ impl Timeline {
     pub fn set_aside(&mut self, id: RoomId) {
         self.database.note_damage(format!("the room {id}, which is out of service"));
         self.damaged.insert(id);
+        self.recent.forget(id);
         self.unplaced.remove(&id);
         self.unreviewed.remove(&id);
         self.unindexed.remove(&id);

@@ -1,5 +1,6 @@
 //! Keeps posts, and gives them their positions and numbers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -26,55 +27,15 @@ impl Timeline {
         is_shown: bool,
         is_told: bool,
     ) -> Result<()> {
-        let (room, Message { post, origin, sent_at, published }) = (*self.room_mut(id)?, &message);
-        let key = (room.key, post.id.0.0);
-        let known = self.post(id, post.id)?;
-        let other = known.as_ref().map_or(*published, |it| it.message.published);
-        self.forget_digests(id, other.min(*published)..=other.max(*published));
-        if let Some(known) = known {
-            if other != *published {
-                self.note_lifetime(id, &message)?;
-                let sql = "INSERT INTO copies VALUES (?, ?, ?3)
-                    ON CONFLICT DO UPDATE SET published = max(published, ?3)";
-                self.database.write(sql, (key.0, key.1, integer(other.max(*published).0)))?;
-            }
-            let sql = "UPDATE posts SET sent_at = min(sent_at, ?2), published = min(published, ?3)
-                WHERE rowid = ?1 AND (sent_at > ?2 OR published > ?3)";
-            return self
-                .database
-                .write(sql, (known.row, integer(sent_at.0), integer(published.0)))
-                .map(drop);
+        let room = *self.room_mut(id)?;
+        if self.note_copy(id, &message)? {
+            return Ok(());
         }
-        self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", key)?;
         let position =
-            (!room.has_history).then(|| self.place_in_history(id, *sent_at)).transpose()?;
-        let amendment = post.body.content.amendment();
-        let (channel, thread) = super::labels::columns(&post.body.label);
-        let row = self.database.insert(
-            "INSERT INTO posts
-                (room, id, author, origin, sent_at, shown, position, target, emoji, version, record, published,
-                    channel, thread)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            (
-                key.0, key.1, post.author.0.0, origin.0, integer(sent_at.0), is_shown,
-                position.map(integer),
-                amendment.map(|it| it.message.0.0),
-                amendment.and_then(|it| it.emoji),
-                amendment.map(|it| integer(it.version)),
-                &post.bytes[..], integer(published.0), channel, thread,
-            ),
-        )?;
-        let is_message = amendment.is_none();
-        self.note_lifetime(id, &message)?;
-        let kept = Kept {
-            row,
-            room: id,
-            message,
-            is_shown,
-            number: Number::ZERO,
-            position,
-            is_late: false,
-        };
+            (!room.has_history).then(|| self.place_in_history(id, message.sent_at)).transpose()?;
+        let mut kept = Kept { position, ..Kept::new(id, message, is_shown) };
+        self.insert(&mut kept)?;
+        let (row, is_message) = (kept.row, kept.message.post.body.content.amendment().is_none());
         let is_news = if is_shown { self.show(&kept)? } else { is_message };
         // No two files number history alike, so that each knows its own cursors.
         let offset = OVERLAP.as_micros() as u64 + self.born.0 % 1_000_000;
@@ -84,20 +45,95 @@ impl Timeline {
             Some(number) if is_shown && number < self.born && (room.is_inherited || !is_told) => {
                 self.set_number(row, number)
             }
-            None if is_shown => self.tell(&kept),
+            None if is_shown => {
+                kept.number = self.tell(&kept)?;
+                self.remember(room, kept, BTreeSet::new(), true);
+                Ok(())
+            }
             Some(_) if is_shown && is_told => {
                 self.unplaced.insert(id);
                 self.set_number(row, AWAITED)
             }
-            _ if is_told => self.tell(&kept),
+            _ if is_told => self.tell(&kept).map(drop),
             _ => Ok(()),
         }
+    }
+
+    /// The same as to [`keep`](Self::keep) a shown message and to [`place`](Self::place) it, with one write. The
+    /// room must have its history, and nothing that is unplaced.
+    pub fn keep_at_end(&mut self, id: RoomId, message: Message) -> Result<()> {
+        let before = self.room(id);
+        assert!(before.has_history && !self.unplaced.contains(&id), "it would overtake others");
+        if self.note_copy(id, &message)? {
+            return Ok(());
+        }
+        let (mut kept, floor) = (Kept::new(id, message, true), self.floor(id));
+        self.put_at_end(&mut kept, floor)?;
+        let is_amended = self.insert(&mut kept)?;
+        self.note_thread(&kept);
+        self.index_at_end(before, kept, is_amended)
+    }
+
+    /// Returns whether the room has had the post before.
+    fn note_copy(&mut self, id: RoomId, copy: &Message) -> Result<bool> {
+        let Message { post, sent_at, published, .. } = copy;
+        let (key, known) = ((self.room(id).key, post.id.0.0), self.post(id, post.id)?);
+        let other = known.as_ref().map_or(*published, |it| it.message.published);
+        if known.as_ref().is_some_and(|it| other == *published && it.message.sent_at <= *sent_at) {
+            return Ok(true);
+        }
+        self.forget_digests(id, other.min(*published)..=other.max(*published));
+        let Some(known) = known else {
+            return self
+                .database
+                .write("DELETE FROM tries WHERE room = ? AND id = ?", key)
+                .map(|_| false);
+        };
+        if other != *published {
+            self.note_lifetime(id, copy)?;
+            let sql = "INSERT INTO copies VALUES (?, ?, ?3)
+                ON CONFLICT DO UPDATE SET published = max(published, ?3)";
+            self.database.write(sql, (key.0, key.1, integer(other.max(*published).0)))?;
+        }
+        self.rewrite(id);
+        let sql = "UPDATE posts SET sent_at = min(sent_at, ?2), published = min(published, ?3)
+            WHERE rowid = ?1 AND (sent_at > ?2 OR published > ?3)";
+        self.database
+            .write(sql, (known.row, integer(sent_at.0), integer(published.0)))
+            .map(|_| true)
+    }
+
+    /// Gives a new post its row. Returns whether an edit or a reaction has come before it.
+    fn insert(&mut self, kept: &mut Kept) -> Result<bool> {
+        let Message { post, origin, sent_at, published } = &kept.message;
+        let amendment = post.body.content.amendment();
+        let (channel, thread) = super::labels::columns(&post.body.label);
+        kept.row = self.database.insert(
+            "INSERT INTO posts
+                (room, id, author, origin, sent_at, shown, position, target, emoji, version, record, published,
+                    channel, thread, number, late)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            (
+                self.room(kept.room).key, post.id.0.0, post.author.0.0, origin.0, integer(sent_at.0), kept.is_shown,
+                kept.position.map(integer),
+                amendment.map(|it| it.message.0.0),
+                amendment.and_then(|it| it.emoji),
+                amendment.map(|it| integer(it.version)),
+                &post.bytes[..], integer(published.0), channel, thread,
+                (kept.number > Number::ZERO).then(|| integer(kept.number)), kept.is_late,
+            ),
+        )?;
+        amendment.into_iter().for_each(|it| self.note_amended(kept.room, it.message));
+        self.note_lifetime(kept.room, &kept.message)
     }
 
     /// Has clients told of these posts of the history. Returns the positions and authors of the messages that keep
     /// their places. None does if some of the rest stands after one, since no read mark could then part them.
     pub fn take_for_news(&mut self, id: RoomId, posts: &Ids) -> Result<Vec<(Position, AccountId)>> {
         let mut places = Vec::new();
+        if !posts.is_empty() {
+            self.rewrite(id);
+        }
         for post in posts {
             let Some(kept) = self.post(id, *post)? else { continue };
             if kept.is_shown {
@@ -113,7 +149,7 @@ impl Timeline {
             for (position, _) in places.drain(..) {
                 let sql = "UPDATE posts SET position = NULL, number = NULL WHERE position = ?";
                 self.database.write(sql, [integer(position)])?;
-                self.database.write("DELETE FROM words WHERE rowid = ?", [integer(position)])?;
+                self.words()?.write("DELETE FROM words WHERE rowid = ?", [integer(position)])?;
             }
         }
         Ok(places)
@@ -163,6 +199,9 @@ impl Timeline {
 
     /// The same for one message and its author's earlier ones, ahead of any others that wait.
     pub fn place_alone(&mut self, id: RoomId, message: RecordId) -> Result<Stamp> {
+        if !self.unplaced.contains(&id) {
+            return Ok(Stamp::MAX);
+        }
         let sql = "SELECT own.rowid FROM posts AS last INDEXED BY by_id CROSS JOIN posts AS own INDEXED BY unplaced
             WHERE last.room = ?1 AND last.id = ?2 AND last.position IS NULL AND last.target IS NULL
                 AND own.room = ?1 AND own.position IS NULL AND own.shown = 1 AND own.target IS NULL
@@ -186,22 +225,36 @@ impl Timeline {
         let floor = if rows.is_empty() { Position::ZERO } else { self.floor(id) };
         let mut earliest = Stamp::MAX;
         for &row in rows {
-            let (room, mut kept) = (self.room(id), self.row(id, row)?);
+            let (before, mut kept) = (self.room(id), self.row(id, row)?);
             let Message { sent_at, published, .. } = kept.message;
             self.forget_digests(id, published..=published);
-            let lowest = floor.max(room.end.max(room.dropped) + 1);
-            let position = self.take_position(id, lowest, sent_at)?;
-            kept.position = Some(position);
-            let values =
-                (integer(position), sent_at + LATE < room.time, integer(self.number_in(id)?), row);
+            self.put_at_end(&mut kept, floor)?;
+            let values = (kept.position.map(integer), kept.is_late, integer(kept.number), row);
             self.database.write(
                 "UPDATE posts SET position = ?, late = ?, number = ? WHERE rowid = ?",
                 values,
             )?;
-            self.index(&kept)?;
+            self.index_at_end(before, kept, true)?;
             earliest = earliest.min(sent_at);
         }
         Ok(earliest)
+    }
+
+    /// Gives a message its position and its number, which the caller must write.
+    fn put_at_end(&mut self, kept: &mut Kept, floor: Position) -> Result<()> {
+        let (room, sent_at) = (self.room(kept.room), kept.message.sent_at);
+        let lowest = floor.max(room.end.max(room.dropped) + 1);
+        kept.position = Some(self.take_position(kept.room, lowest, sent_at)?);
+        (kept.is_late, kept.number) = (sent_at + LATE < room.time, self.number_in(kept.room)?);
+        Ok(())
+    }
+
+    fn index_at_end(&mut self, before: Room, kept: Kept, may_be_amended: bool) -> Result<()> {
+        let own = || kept.message.post.body.content.text().map(Into::into);
+        let text = if may_be_amended { self.text(&kept)?.0 } else { own() };
+        let mentions = self.index_text(&kept, &text.unwrap_or_default())?;
+        self.remember(before, kept, mentions, may_be_amended);
+        Ok(())
     }
 
     pub fn note_try(&mut self, room: RoomId, id: RecordId, at: Stamp) -> Result<()> {
@@ -258,6 +311,7 @@ impl Timeline {
                 self.rows(id).one(sql, (room.key, integer(sent_at.0)), |it| unsigned(it, 0))?;
             lowest = before.flatten().map_or(lowest, |it| Position(it + 1));
         }
+        self.unsaved.insert(id);
         self.take_position(id, lowest, sent_at)
     }
 
@@ -275,13 +329,12 @@ impl Timeline {
         let room = self.room_mut(id)?;
         room.end = room.end.max(position);
         room.time = room.time.max(time);
-        self.unsaved.insert(id);
         Ok(position)
     }
 
-    pub(super) fn tell(&mut self, kept: &Kept) -> Result<()> {
+    pub(super) fn tell(&mut self, kept: &Kept) -> Result<Number> {
         let number = self.number_in(kept.room)?;
-        self.set_number(kept.row, number)
+        self.set_number(kept.row, number).map(|()| number)
     }
 
     fn set_number(&self, row: i64, number: Number) -> Result<()> {

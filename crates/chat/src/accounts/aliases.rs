@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 
 use anyhow::Result;
 use chat_store::timeline::{ALWAYS, Aliases, Timeline};
@@ -24,7 +25,17 @@ impl Accounts {
             .try_for_each(|it| self.follow_names(driver, timeline, it))
     }
 
-    pub fn answers_to(&self, driver: &Driver, account: AccountId) -> Aliases {
+    pub fn answers_to(&self, driver: &Driver, account: AccountId) -> Rc<Aliases> {
+        let (name, mut known) =
+            (driver.account(account).map_or("", |it| &it.name), self.answers_to.borrow_mut());
+        // A rename takes effect before the engine hears of it.
+        if known.get(&account).is_none_or(|it| it.0 != name) {
+            known.insert(account, (name.into(), self.all_aliases(driver, account).into()));
+        }
+        known[&account].1.clone()
+    }
+
+    fn all_aliases(&self, driver: &Driver, account: AccountId) -> Aliases {
         let mut aliases = self.aliases.get(&account).cloned().unwrap_or_default();
         aliases.extend(always(self.names(driver, account)));
         for (name, positions) in
@@ -69,6 +80,7 @@ impl Accounts {
         else {
             return Ok(());
         };
+        self.answers_to.get_mut().swap_remove(&id);
         let now = timeline.next_position(account);
         let aliases = self.aliases.entry(id).or_default();
         aliases.entry(nick).or_insert(now..ALWAYS.end);
@@ -82,6 +94,7 @@ impl Accounts {
         timeline: &Timeline,
         id: AccountId,
     ) -> Result<()> {
+        self.answers_to.get_mut().swap_remove(&id);
         // Until its backup is read, it may have a name that it gave up long ago.
         let Some(account) = driver.account(id).filter(|it| !it.is_catching_up) else {
             return Ok(());

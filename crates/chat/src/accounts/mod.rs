@@ -14,11 +14,13 @@ mod log;
 mod moves;
 pub mod registry;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Result;
+use base::Map;
 use chat_store::timeline::Aliases;
 use rooms::AccountId;
 use users::User;
@@ -35,12 +37,14 @@ pub struct Accounts {
     /// Each with its user, once that has been looked up.
     owners: BTreeMap<AccountId, (Owner, Option<Arc<User>>)>,
     /// By the keys of their users.
-    by_user: HashMap<String, AccountId>,
+    by_user: HashMap<String, AccountId, base::Hasher>,
     /// The keys of the users whose accounts cannot be loaded, and who must not get new ones.
     unserved: BTreeSet<String>,
     /// Those that were made or imported since the start.
     newcomers: BTreeSet<AccountId>,
     aliases: HashMap<AccountId, Aliases>,
+    /// With those that follow from an account's names, once asked for, and the name that it had then.
+    answers_to: RefCell<Map<AccountId, (String, Rc<Aliases>)>>,
     /// The [merges](users::Progress::merges) of the users' log that it has followed, once that is trusted.
     merges: Option<u64>,
     with_news: Vec<AccountId>,
@@ -67,6 +71,7 @@ impl Accounts {
             unserved,
             newcomers,
             aliases,
+            answers_to: RefCell::default(),
             merges,
             with_news,
             seated,
@@ -133,6 +138,7 @@ impl Accounts {
         self.owners.insert(account, (owner, user));
         self.with_news.push(account);
         self.seated.push(account);
+        self.answers_to.get_mut().swap_remove(&account);
     }
 
     /// Stops serving an account, and keeps its key for the operator to hand back.

@@ -115,6 +115,11 @@ impl Engine {
                     }
                 }
             }
+            // It may confirm a mark that an earlier call has moved.
+            Ok(Step::Answer(value)) if matches!(call, Call::MarkRead { .. }) => {
+                self.answers_to_marks.push((reply, Ok(value.into())));
+                return Ok(());
+            }
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value.into())),
             Ok(Step::Updates(updates)) => return self.tell(asker, &call, reply, &updates),
             Ok(Step::Search(plan)) => {

@@ -117,8 +117,10 @@ pub struct Engine {
     held: Vec<(BTreeSet<RoomId>, Held)>,
     /// They wait for the commit.
     answers: Vec<(Reply, Result<Json, Refusal>)>,
+    /// These also wait for the sync.
+    answers_to_marks: Vec<(Reply, Result<Json, Refusal>)>,
     waiting: Waiting,
-    /// So do the subscriptions of these accounts, which have news.
+    /// They have news, and their subscriptions are woken after the commit.
     to_notify: BTreeSet<AccountId>,
 }
 
@@ -146,6 +148,7 @@ impl Engine {
             pending: HashMap::new(),
             held: Vec::new(),
             answers: Vec::new(),
+            answers_to_marks: Vec::new(),
             waiting: Waiting::default(),
             to_notify: BTreeSet::new(),
         })
@@ -177,7 +180,9 @@ impl Engine {
         if self.has_work() || self.searches.has_ended() {
             return Instant::default();
         }
-        let times = [self.notifier.next_time(), self.waiting.next_time()];
+        let sync =
+            (!self.answers_to_marks.is_empty()).then_some(self.model.messages.timeline.next_sync);
+        let times = [self.notifier.next_time(), self.waiting.next_time(), sync];
         times.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
 
@@ -232,6 +237,7 @@ impl Engine {
             (*host.blocked()).clone();
         driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
         self.waiting.tick(host.clock().instant());
+        self.news.encodings.clear();
         self.edits.renew(&mut self.model)?;
         self.notifier.tick(&self.model)
     }
@@ -241,8 +247,10 @@ impl Engine {
         model.commit()?;
         model.uplink.release();
         self.faults.lock().failure = None;
+        if !model.messages.timeline.owes_sync {
+            self.answers.append(&mut self.answers_to_marks);
+        }
         self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));
-        self.news.encodings.clear();
         self.model.accounts.ring_bells();
         self.spread_news();
         let accounts = std::mem::take(&mut self.to_notify);

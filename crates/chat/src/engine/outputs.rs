@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use base::Topic;
+use bytes::Bytes;
 use client::{Code, Refusal};
-use rooms::{AccountId, Entered, Output, RecordId, RoomId, Ticket};
+use rooms::{AccountId, Done, Entered, Output, RecordId, RoomId, Ticket};
 
 use super::Engine;
 use crate::model::Model;
@@ -23,7 +24,12 @@ impl Engine {
             let changed =
                 |it: &_| if let Output::AccountChanged(id) = it { Some(*id) } else { None };
             let changed = Vec::from_iter(outputs.iter().filter_map(changed));
-            outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+            if !changed.is_empty() {
+                self.unread.forget_bounds();
+                self.model.forget_followers(None);
+            }
+            let is_plain = is_plain(&outputs);
+            outputs.into_iter().try_for_each(|output| self.carry_out(output, is_plain))?;
             self.model.accounts.give_up_moved(&mut self.model.driver, changed.into_iter())?;
         }
         let ready = self.model.messages.placeable(&self.model.driver);
@@ -37,11 +43,11 @@ impl Engine {
         placed.map_or(Ok(()), |it| self.unread.correct_marks(&mut self.model, room, it))
     }
 
-    fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
+    fn carry_out(&mut self, output: Output<Refusal>, is_plain: bool) -> Result<()> {
         let model = &mut self.model;
         match output {
             Output::Publish { ticket, payer, topic, payload, keyed } => {
-                publish(model, ticket, payer, topic, &payload, keyed)?
+                publish(model, ticket, payer, topic, payload, keyed)?
             }
             Output::Read { ticket, topic, after, extent, until } => {
                 let (readers, span) = (model.readers(ticket), (after.as_deref(), until.as_deref()));
@@ -61,7 +67,11 @@ impl Engine {
                 model.messages.timeline.retract(room, author, &messages, until)?
             }
             Output::Keep(room, message) => {
-                model.messages.keep(&mut model.driver, room, *message)?
+                if let Some(placed) =
+                    model.messages.keep(&mut model.driver, room, *message, is_plain)?
+                {
+                    self.unread.correct_marks(model, room, placed)?
+                }
             }
             Output::HasRead(room, entered) => self.on_read(room, entered)?,
             Output::Review(room, scope) => model.messages.review(&mut model.driver, room, scope)?,
@@ -72,6 +82,7 @@ impl Engine {
             Output::Forget(room) => model.messages.forget(room)?,
             Output::RoomChanged(room) => {
                 model.messages.note_room_change(room);
+                model.forget_followers(Some(room));
                 let accounts = Vec::from_iter(model.driver.joined(room));
                 accounts.into_iter().try_for_each(|account| make_up(model, account, room))?;
             }
@@ -114,18 +125,32 @@ impl Engine {
     }
 }
 
+/// Whether these only send messages, and bring each room's in the order of their times.
+fn is_plain(outputs: &[Output<Refusal>]) -> bool {
+    let mut last = None;
+    outputs.iter().all(|output| match output {
+        Output::Keep(room, it) => {
+            let place = (*room, it.sent_at, it.post.id);
+            last.replace(place) <= Some(place)
+        }
+        Output::Publish { .. } | Output::Read { .. } | Output::Save(_) => true,
+        Output::Answer(_, done) => matches!(done, Ok(Done::Sent(_))),
+        _ => false,
+    })
+}
+
 /// A message that is `keyed` keeps the time of its first try.
 fn publish(
     Model { driver, accounts, messages, uplink, .. }: &mut Model,
     ticket: Ticket,
     payer: AccountId,
     topic: Topic,
-    payload: &[u8],
+    payload: Bytes,
     keyed: Option<RecordId>,
 ) -> Result<()> {
     let (timeline, keyed) = (&mut messages.timeline, ticket.room().zip(keyed));
-    let first_try = keyed.map_or(Ok(None), |(room, id)| timeline.first_try(room, id))?;
-    let is_stored = keyed.map_or(Ok(None), |(room, id)| timeline.post(room, id))?.is_some();
+    let tried = keyed.map_or(Ok(None), |(room, id)| timeline.first_try(room, id))?;
+    let (first_try, is_stored) = (tried.map(|it| it.0), tried.is_some_and(|it| it.1));
     let gone = || Refusal::new(Code::Unauthorized, "the account's user has been revoked");
     let publish = |payer| uplink.publish(ticket, payer, topic, payload, first_try, is_stored);
     match (accounts.user(payer).ok_or_else(gone).and_then(publish), keyed, first_try) {

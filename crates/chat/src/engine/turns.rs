@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::Instant;
 
 pub struct Turns<P, W> {
-    lanes: HashMap<P, Lane<W>>,
+    lanes: HashMap<P, Lane<W>, base::Hasher>,
     /// All that have a lane but the one whose turn it is, by the time that they have had.
     order: BTreeMap<(Duration, u64), P>,
     count: u64,
@@ -34,8 +34,8 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
         if !self.lanes.contains_key(&party) {
             self.end_turn(party.clone(), Duration::ZERO);
         }
-        let (empty, last_turn) = Default::default();
-        let lane = self.lanes.entry(party).or_insert(Lane { work: empty, bytes: 0, last_turn });
+        let new = || Lane { work: VecDeque::with_capacity(1), bytes: 0, last_turn: Duration::ZERO };
+        let lane = self.lanes.entry(party).or_insert_with(new);
         lane.work.push_back((work, bytes, now));
         lane.bytes += bytes;
         self.bytes += bytes;

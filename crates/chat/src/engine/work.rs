@@ -1,5 +1,6 @@
 //! Sorts all that comes to the engine by whose it is, and does it in turns.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,8 +24,8 @@ const MAX_JOINT_BACKLOG: usize = 64 << 20;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Party {
-    /// By their key. Sign-ups have none.
-    User(Option<String>),
+    /// By their number. Sign-ups have none.
+    User(Option<u32>),
     /// What the network brings.
     Mail(Subject),
     Lists(RoomId),
@@ -68,7 +69,7 @@ impl Engine {
     }
 
     pub(super) fn queue_errand(&mut self, errand: Errand) {
-        let party = Party::User(errand.user.as_ref().map(|it| it.key.clone()));
+        let party = Party::User(errand.user.as_ref().map(|it| it.number));
         self.queue(party, Work::Call(errand), 0);
     }
 
@@ -102,7 +103,11 @@ impl Engine {
     fn on_reply(&mut self, number: u64, reply: mesh::Reply) {
         let model = &mut self.model;
         let Some(reply) = model.notes.on_reply(&mut model.driver, number, reply) else { return };
-        let readers = model.uplink.ticket(number).map(|it| model.readers(it)).unwrap_or_default();
+        let readers = match (&reply, model.uplink.ticket(number)) {
+            (mesh::Reply::Event(_), Some(ticket)) => model.followers(ticket),
+            (mesh::Reply::Page(_), Some(ticket)) => model.readers(ticket).into(),
+            _ => Rc::default(),
+        };
         model.uplink.on_reply(&mut model.driver, number, &readers, reply);
     }
 

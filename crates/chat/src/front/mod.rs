@@ -106,7 +106,8 @@ impl Chat {
             let user = self.service.authenticate(answer["token"].as_str().unwrap_or_default());
             let join = async { self.run_errand(Some(user?), Call::Join { link }, None).await };
             let joined = tokio::time::timeout(JOIN_WITHIN, join).await.ok().and_then(Result::ok);
-            answer["room"] = joined.unwrap_or_default()["room"].take();
+            answer["room"] =
+                joined.and_then(|it| it.parse::<Value>().ok()).unwrap_or_default()["room"].take();
         }
         Ok(answer)
     }

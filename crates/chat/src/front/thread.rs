@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use base::{Draft, NodeId, Record, Stamp, Topic, TopicId};
+use base::{Batch, Draft, NodeId, Record, Stamp, Topic, TopicId};
 use client::{Code, Refusal};
 use clock::Clock;
 use mesh::Command;
@@ -102,6 +102,13 @@ struct Node {
     clock: Clock,
 }
 
+impl Node {
+    fn draft<'a>(&self, sent_at: Stamp, payload: &'a [u8]) -> Draft<'a> {
+        let Service { id, topics, .. } = &*self.service;
+        Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload }
+    }
+}
+
 impl Host for Node {
     fn id(&self) -> NodeId {
         self.service.id
@@ -140,9 +147,19 @@ impl Host for Node {
     }
 
     fn seal(&self, topic: Topic, sent_at: Stamp, payload: &[u8]) -> Result<Record, Refusal> {
-        let Service { id, topics, .. } = &*self.service;
-        let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
-        topics.seal_alone(topic, draft)
+        self.service.topics.seal_alone(topic, self.draft(sent_at, payload))
+    }
+
+    fn seal_all(&self, drafts: Vec<(Topic, Stamp, &[u8])>) -> Vec<Record> {
+        let (topics, mut batch, mut records) = (&self.service.topics, Batch::default(), Vec::new());
+        for (topic, sent_at, payload) in drafts {
+            batch.add(topic, self.draft(sent_at, payload)).expect("it fits");
+            if batch.is_full() {
+                records.extend(topics.seal(&mut batch));
+            }
+        }
+        records.extend(topics.seal(&mut batch));
+        records
     }
 
     fn spawn(&self, name: &str, work: Box<dyn FnOnce() + Send>) -> io::Result<Task> {

@@ -72,10 +72,10 @@ fn add(
     let (part, most) = (Part::Channel(channel), MAX_UNREAD - counts.unread);
     let new = view.timeline.count_in(room, part, after, &except, most)?;
     counts.unread += new;
-    if new == 0 && most > 0 {
+    if new == 0 && most > 0 || !view.timeline.may_mention(room, after) {
         return Ok(counts);
     }
-    let mut query = Query::mentioning(view.aliases());
+    let mut query = Query::mentioning(view.aliases().as_ref().clone());
     query.mentions.insert(Mention::everybody(), chat_store::timeline::ALWAYS);
     query.channel = Some(channel);
     let mut failure = Ok(());

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use base::Map;
 use chat_store::timeline::Query;
 use rooms::{AccountId, Number, Position, RoomId};
 
@@ -12,7 +13,9 @@ use crate::view::View;
 
 #[derive(Default)]
 pub struct Counts {
-    rooms: HashMap<AccountId, HashMap<RoomId, Tally>>,
+    rooms: Map<AccountId, Map<RoomId, Tally>>,
+    /// The number at which each account last moved a mark.
+    marked: Map<AccountId, Number>,
     communities: HashMap<AccountId, HashMap<RoomId, Tallies>>,
 }
 
@@ -67,12 +70,13 @@ impl Counts {
             let except: Vec<_> = account.ignored.iter().copied().chain([me]).collect();
             counts.unread +=
                 view.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
-            let query = Query::mentioning(view.aliases());
-            view.timeline.search(id, &query, counted + 1..Position::MAX, |_, author| {
-                counts.mentions =
-                    MAX_UNREAD.min(counts.mentions + u32::from(!except.contains(&author)));
-                counts.mentions < MAX_UNREAD
-            })?;
+            if counts.mentions < MAX_UNREAD && view.timeline.may_mention(id, counted) {
+                let query = Query::mentioning(view.aliases().as_ref().clone());
+                view.timeline.search(id, &query, counted + 1..Position::MAX, |_, author| {
+                    counts.mentions += u32::from(!except.contains(&author));
+                    counts.mentions < MAX_UNREAD
+                })?;
+            }
         }
         *last = Tally { counts, revision: room.revision, end: room.end, ..*last };
         Ok(counts)
@@ -80,17 +84,20 @@ impl Counts {
 
     /// The rooms whose marks have moved since the timeline had that number.
     pub fn marked_after(&self, account: AccountId, number: Number) -> impl Iterator<Item = RoomId> {
-        let all = self.rooms.get(&account).into_iter().flatten();
+        let latest = self.marked.get(&account).filter(|it| **it > number);
+        let all = latest.and_then(|_| self.rooms.get(&account)).into_iter().flatten();
         all.filter(move |it| it.1.marked > number).map(|it| *it.0)
     }
 
     pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: Number) {
         self.tally(account, room).marked = number;
+        self.marked.insert(account, number);
     }
 
     /// The account has changed, and may ignore other people or have other names.
     pub fn forget(&mut self, account: AccountId) {
-        self.rooms.remove(&account);
+        self.rooms.swap_remove(&account);
+        self.marked.swap_remove(&account);
         self.communities.remove(&account);
     }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chat_store::timeline::Direction;
-use rooms::{AccountId, ChannelId, Error, Mark, Position, RoomId};
+use rooms::{Account, AccountId, ChannelId, Error, Mark, Position, RoomId};
 
 use super::Unread;
 use crate::answer;
@@ -34,7 +34,7 @@ impl Unread {
         };
         if let Some(channel) = channel.filter(|_| model.driver.is_community(room)) {
             if self.mark_channel(model, asker.account, room, channel, position)? {
-                model.messages.timeline.must_sync = true;
+                model.messages.timeline.owes_sync = true;
                 if model.notes.has_siblings() {
                     let mark = model.messages.timeline.mark(room, position, asker.account)?;
                     model.notes.tell_channel_mark(asker.account, room, channel, mark);
@@ -49,7 +49,7 @@ impl Unread {
         }
         if position > View::new(model, asker).account().mark(room) {
             self.set_mark(model, asker.account, room, position)?;
-            model.messages.timeline.must_sync = true;
+            model.messages.timeline.owes_sync = true;
         }
         Ok(self.counts.count(View::new(model, asker), room)?)
     }
@@ -87,11 +87,9 @@ impl Unread {
         room: RoomId,
         position: Position,
     ) -> Result<()> {
-        model.driver.mark_read(
-            account,
-            room,
-            model.messages.timeline.mark(room, position, account)?,
-        );
+        let mark = model.messages.timeline.mark(room, position, account)?;
+        self.bounds.entry(room).and_modify(|it| *it = mark.since.max(*it));
+        model.driver.mark_read(account, room, mark);
         self.counts.note_mark(account, room, model.messages.timeline.next_number());
         model.accounts.note_news([account]);
         Ok(())
@@ -147,9 +145,14 @@ impl Unread {
         room: RoomId,
         Placed { sent_at, end }: Placed,
     ) -> Result<()> {
-        if model.messages.timeline.room(room).end == end {
+        let is_after_all = self.bounds.get(&room).is_some_and(|it| sent_at > *it);
+        if is_after_all || model.messages.timeline.room(room).end == end {
             return Ok(());
         }
+        let members = model.driver.joined(room).filter_map(|it| model.driver.account(it));
+        let bound =
+            |it: &Account| it.marks.get(&room).map_or_else(|| it.mark(room).time(), |it| it.since);
+        self.bounds.insert(room, members.map(bound).max().unwrap_or_default());
         for account in Vec::from_iter(model.driver.joined(room)) {
             let read = model.driver.account(account).map_or(Position::ZERO, |it| it.mark(room));
             match mark(model, account, room) {
@@ -166,6 +169,11 @@ impl Unread {
             }
         }
         Ok(())
+    }
+
+    /// Accounts have changed.
+    pub fn forget_bounds(&mut self) {
+        self.bounds = Default::default();
     }
 
     pub(super) fn replace_mark(

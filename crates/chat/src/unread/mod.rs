@@ -5,8 +5,9 @@ mod channels;
 mod counts;
 mod marks;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use base::Stamp;
 use rooms::{AccountId, RoomId};
 
 pub use arrivals::{Asked, make_up};
@@ -15,6 +16,8 @@ pub use counts::Counts;
 #[derive(Default)]
 pub struct Unread {
     pub counts: Counts,
+    /// For some rooms, a time after which no message can pass for read by any member's mark or join.
+    bounds: HashMap<RoomId, Stamp, base::Hasher>,
     /// The accounts that have just come to rooms with which the node may still be catching up.
     backlogs: BTreeSet<(RoomId, AccountId)>,
     /// Those for whom what is dated before their join is still history, each with the read that its join awaits.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::Refusal::{BadClock, MaybeStored, WrongTime};
-use base::{Instant, Key, NodeId, Record, Stamp, Topic};
+use base::{Instant, Key, MAX_PAYLOAD, Map, NodeId, Record, Stamp, Topic};
+use bytes::Bytes;
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Extent, Network, RoomId, Ticket};
@@ -28,9 +29,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 pub struct Uplink {
     host: Rc<dyn Host>,
     /// By the numbers of their tickets.
-    calls: BTreeMap<u64, (Ticket, RingPosition, Work)>,
+    calls: Map<u64, (Ticket, RingPosition, Work)>,
     /// They leave once the times of their first tries are on the disk.
-    publishes: Vec<(u64, Command)>,
+    publishes: Vec<(u64, Outgoing)>,
     /// By a payer's key, and whether a call has begun them.
     reads: Reads<(Option<String>, bool), Command>,
     /// The streams that have been ended, while what they had brought still waits.
@@ -41,6 +42,12 @@ pub struct Uplink {
     pub changed: Vec<RoomId>,
     retention: Duration,
     probed: Instant,
+}
+
+enum Outgoing {
+    Sealed(Record),
+    /// It will share a signature with others.
+    Draft(Topic, Stamp, Bytes),
 }
 
 enum Work {
@@ -128,24 +135,28 @@ impl Uplink {
         ticket: Ticket,
         payer: Arc<User>,
         topic: Topic,
-        payload: &[u8],
+        payload: Bytes,
         first_try: Option<Stamp>,
         is_stored: bool,
     ) -> Result<Stamp, Refusal> {
-        let redated = first_try.map(|at| rooms::Message::redate(payload, at));
-        let payload = redated.as_deref().unwrap_or(payload);
+        let payload = first_try.map(|at| rooms::Message::redate(&payload, at)).unwrap_or(payload);
         let (now, place) = (self.host.clock().wall(), topic.id().into());
         let own = self.host.stamp(now);
         let sent_at = ticket.room().map_or(own, |room| self.host.after_shown(room, own));
-        let seal = |sent_at| self.host.seal(topic.clone(), sent_at, payload);
+        let seal = |sent_at| self.host.seal(topic.clone(), sent_at, &payload);
         // A copy with an earlier time would date the message back. Keepers take a time that they have
         // taken before, or that is only a little ahead. Of any other, only they can say which clock was wrong.
         let most = mesh::MAX_AHEAD + if is_stored { mesh::MAX_BEHIND } else { Default::default() };
         let fallback = (first_try > Some(own + most)).then(|| seal(sent_at).map(Box::new));
         let fallback = fallback.transpose()?;
-        let record = seal(sent_at.max(first_try.unwrap_or_default()))?;
-        let charge = Charge::new(payer, place, payload, now)?;
-        self.publishes.push((ticket.number, Command::Publish(record)));
+        let outgoing = match first_try {
+            None if payload.len() <= MAX_PAYLOAD => {
+                Outgoing::Draft(topic, sent_at, payload.clone())
+            }
+            _ => Outgoing::Sealed(seal(sent_at.max(first_try.unwrap_or_default()))?),
+        };
+        let charge = Charge::new(payer, place, &payload, now)?;
+        self.publishes.push((ticket.number, outgoing));
         let sent_at = first_try.unwrap_or(sent_at);
         let work = Work::Publish(charge, sent_at, fallback);
         self.calls.insert(ticket.number, (ticket, place, work));
@@ -153,7 +164,20 @@ impl Uplink {
     }
 
     pub fn release(&mut self) {
-        std::mem::take(&mut self.publishes).into_iter().for_each(|(n, it)| self.submit(n, it));
+        let drafts = self.publishes.iter().filter_map(|(_, it)| match it {
+            Outgoing::Draft(topic, sent_at, payload) => {
+                Some((topic.clone(), *sent_at, &payload[..]))
+            }
+            Outgoing::Sealed(_) => None,
+        });
+        let mut sealed = self.host.seal_all(drafts.collect()).into_iter();
+        for (number, outgoing) in std::mem::take(&mut self.publishes) {
+            let record = match outgoing {
+                Outgoing::Sealed(record) => record,
+                Outgoing::Draft(..) => sealed.next().expect("each draft has its record"),
+            };
+            self.submit(number, Command::Publish(record));
+        }
     }
 
     pub fn read(
@@ -198,7 +222,7 @@ impl Uplink {
 
     pub fn unfollow(&mut self, ticket: Ticket) {
         self.interrupt(ticket, None);
-        if self.calls.remove(&ticket.number).is_some() && !self.cut.remove(&ticket.number) {
+        if self.calls.swap_remove(&ticket.number).is_some() && !self.cut.remove(&ticket.number) {
             self.submit(ticket.number, Command::Unsubscribe);
         }
     }
@@ -305,7 +329,7 @@ impl Uplink {
             (Reply::Notice(Notice::Live), _) => return self.interrupt(ticket, None),
             _ => return,
         }
-        self.calls.remove(&number);
+        self.calls.swap_remove(&number);
     }
 
     fn interrupt(&mut self, ticket: Ticket, reason: Option<base::Refusal>) {

@@ -16,6 +16,8 @@ mod pages;
 mod posting;
 mod queries;
 
+use std::rc::Rc;
+
 use chat_store::timeline::{Aliases, Timeline};
 use rooms::{Account, RoomId};
 
@@ -69,7 +71,7 @@ impl<'a> View<'a> {
     }
 
     /// What mentions the account.
-    pub fn aliases(self) -> Aliases {
+    pub fn aliases(self) -> Rc<Aliases> {
         self.accounts.answers_to(self.driver, self.asker.account)
     }
 }

@@ -211,6 +211,61 @@ async fn the_websocket_answers_calls_while_updates_wait_and_ends_with_its_token(
 }
 
 #[tokio::test]
+async fn a_follower_is_pushed_each_message_once_whatever_its_accounts_other_tokens_see() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let (own, mut cursor) =
+        (bob.call("create", json!({ "name": "Own" })).await, bob.me().await["cursor"].take());
+    let limited = bob.device(json!({ "name": "bot", "rooms": [own["room"]] })).await;
+    limited.call("updates", json!({ "after": cursor })).await;
+    // They fill several frames.
+    let mut texts = Vec::from_iter(["a", "b", "c", "d", "e"].map(|it| it.repeat(50_000)));
+    for text in &texts {
+        ada.say(&room, text).await;
+    }
+    let (mut sink, mut stream) = connect(&bob).await.split();
+    for bad in [
+        json!({}),
+        json!({ "after": 1, "resume": 1 }),
+        json!({ "after": 1, "wait": true }),
+        json!({ "after": "x" }),
+    ] {
+        let mut frame = bad;
+        (frame["type"], frame["tag"]) = (json!("follow"), json!(9));
+        sink.send(frame.to_string().into()).await.unwrap();
+        assert_eq!(next_answer(&mut stream).await["error"], "invalid");
+    }
+    let mut heard = Vec::new();
+    // The second takes the place of the first.
+    for (tag, text) in [(1, "one"), (2, "two")] {
+        sink.send(json!({ "type": "follow", "tag": tag, "after": cursor }).to_string().into())
+            .await
+            .unwrap();
+        let mut has_begun = false;
+        while heard.last().is_none_or(|it| it != text) {
+            let mut frame = next_answer(&mut stream).await;
+            assert!(frame["type"] == "updates" && (frame["tag"] == tag || !has_begun), "{frame}");
+            if frame["tag"] != tag {
+                continue;
+            }
+            heard.extend(each(&frame["messages"], "text"));
+            cursor = frame["cursor"].take();
+            if heard == texts && !std::mem::replace(&mut has_begun, true) {
+                ada.call("describe", json!({ "room": room, "name": text })).await;
+                eventually(true, async || {
+                    each(&bob.me().await["rooms"], "name").contains(&text.into())
+                })
+                .await;
+                ada.say(&room, text).await;
+            }
+            assert!(heard.len() <= texts.len() + 1, "a message has come twice");
+        }
+        texts.push(text.into());
+        assert!(heard == texts);
+    }
+}
+
+#[tokio::test]
 async fn an_account_moves_back_with_what_its_other_node_could_not_publish() {
     let (cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "private").await;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use client::Code;
-use futures_util::future::join;
-use rooms_sim::{File, Person, Town, code, each, text};
+use futures_util::future::{join, join_all};
+use rooms_sim::{Failure, File, Person, Town, code, each, text};
 use serde_json::{Value, json};
 use sim::{Blocks, Node, Settings};
 
@@ -307,5 +307,71 @@ fn a_send_that_is_on_its_way_as_the_room_moves_stays_before_its_senders_next() {
         town.sleep(Duration::from_secs(1)).await;
         town.stall_streams(ada.node, false);
         assert_eq!(ada.texts(&room).await, ["first", "slow", "next"], "it was overtaken");
+    });
+}
+
+#[test]
+fn calls_that_wait_are_told_each_their_own_of_one_message() {
+    Town::run(network(), async |town| {
+        let (ada, bob, room) = town.pair("public").await;
+        let link = ada.call("link", json!({ "room": room })).await;
+        let [cy, di, ed] = ["cy", "di", "ed"].map(|name| Person::new(&town, bob.node, name));
+        join_all([&cy, &di, &ed].map(|it| it.call("join", link.clone()))).await;
+        let first = cy.say(&room, "first").await;
+        ed.call("ignore", json!({ "who": cy.id().await })).await;
+        ada.sees(&room, &["first"]).await;
+        town.sleep(Duration::from_secs(5)).await;
+        let hear = async |who: &Person| {
+            let after = who.me().await["cursor"].take();
+            who.call("updates", json!({ "after": after, "wait": true })).await
+        };
+        let later = async |who: &Person, name, fields| {
+            town.sleep(Duration::from_secs(1)).await;
+            who.call(name, fields).await
+        };
+
+        let reply = json!({ "room": room, "text": "@di", "reply_to": first });
+        let (told, sent) =
+            join(join_all([&bob, &cy, &di, &ed].map(hear)), later(&ada, "send", reply)).await;
+        let seen = told.iter().map(|it| {
+            let (message, counts) = (&it["messages"][0], &it["unread"][0]);
+            json!([message["mentions_me"], counts["mentions"], message["reply_to"]["text"]])
+        });
+        let right =
+            json!([[false, 0, "first"], [true, 1, "first"], [true, 1, "first"], [false, 0, null]]);
+        assert_eq!(Value::from_iter(seen), right);
+
+        let heart = json!({ "room": room, "message": sent["id"], "emoji": "heart" });
+        let (told, _) =
+            join(join_all([&bob, &cy, &di, &ed].map(hear)), later(&cy, "react", heart)).await;
+        let mine = told.iter().map(|it| it["reactions"][0]["reactions"][0]["mine"].clone());
+        assert_eq!(Value::from_iter(mine), json!([false, true, false, null]));
+    });
+}
+
+#[test]
+fn marks_that_share_a_sync_all_outlast_a_power_cut_that_follows_their_answers() {
+    Town::run(network(), async |town| {
+        let (ada, bob, room) = town.pair("public").await;
+        town.foresee(bob.node, Failure::PowerCut);
+        for round in 0..4 {
+            let mut ids = Vec::new();
+            for _ in 0..3 {
+                ids.push(bob.say(&room, &format!("{round} {}", ids.len())).await);
+            }
+            ids.push(ada.say(&room, &round.to_string()).await);
+            town.eventually(1, async || counts(&bob).await[0].clone()).await;
+            for id in &ids {
+                let mark =
+                    || Box::pin(bob.call("mark_read", json!({ "room": room, "message": id })));
+                // The second moves nothing, and confirms as much.
+                futures_util::future::select(mark(), mark()).await;
+            }
+            town.power_cut(bob.node);
+            town.start(bob.node);
+            town.foresee(bob.node, Failure::PowerCut);
+            bob.texts(&room).await;
+            assert_eq!(counts(&bob).await, [0, 0]);
+        }
     });
 }

@@ -110,7 +110,7 @@ impl<E: Clone> Driver<E> {
 
     /// Forgets its key. It leaves no room, since it may live on at another node.
     pub fn drop_account(&mut self, id: AccountId) {
-        let Some(account) = self.accounts.remove(&id) else { return };
+        let Some(account) = self.accounts.swap_remove(&id) else { return };
         for joined in account.rooms.values() {
             self.space(joined.address).map(|(space, _)| space.accounts.remove(&id));
         }

@@ -109,6 +109,11 @@ impl<E: Clone> Feed<E> {
         self.whole.is_none() || self.is_behind
     }
 
+    /// Whether it has been read, and its stream brings the rest.
+    pub fn is_live(&self) -> bool {
+        self.stream.is_some() && !self.is_behind() && self.hold_up.is_none()
+    }
+
     /// Its stream may be late.
     pub fn catch_up(&mut self, cx: &mut Cx<E>) {
         (self.is_behind, self.behind_since) = (true, cx.number());

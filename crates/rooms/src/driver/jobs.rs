@@ -437,7 +437,7 @@ impl<E: Clone> Space<E> {
                     if let Some(post) = tried {
                         let room = self.room.id;
                         cx.save(Slot::Tried(room, post.id), Some(base::codec::encode(&post)));
-                        for forgotten in self.room.note_try(post) {
+                        if let Some(forgotten) = self.room.note_try(post) {
                             cx.save(Slot::Tried(room, forgotten), None);
                         }
                     }

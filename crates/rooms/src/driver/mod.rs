@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use base::{Identity, Instant, NodeId, Now, Stamp, codec};
+use base::{Identity, Instant, Map, NodeId, Now, Set, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
 pub use api::{
@@ -52,7 +52,12 @@ const TICK: Duration = Duration::from_millis(500);
 /// Read marks are saved at once among the rows that may be lost, and this often with their accounts.
 const SAVE_MARKS: Duration = Duration::from_secs(60);
 
-type Accounts = BTreeMap<AccountId, Account>;
+/// The cursor of a stream of messages is saved this often at most. A start reads again what it has passed since.
+const SAVE_CURSOR: Duration = Duration::from_secs(5);
+/// At least so many of its own last posts come back to the node without a check.
+const MAX_SIGNED: usize = 4096;
+
+type Accounts = Map<AccountId, Account>;
 
 /// `E` is the node's reason for a publish or a read that failed.
 pub struct Driver<E> {
@@ -60,7 +65,7 @@ pub struct Driver<E> {
     accounts: Accounts,
     inboxes: BTreeMap<AccountId, Feed<E>>,
     backups: BTreeMap<AccountId, Backup<E>>,
-    spaces: BTreeMap<RoomId, Space<E>>,
+    spaces: Map<RoomId, Space<E>>,
     /// The rooms that have a damaged row. They get no space, so none of their rows is touched.
     unclaimed: unclaimed::Unclaimed,
     damaged: BTreeSet<RoomId>,
@@ -71,6 +76,8 @@ pub struct Driver<E> {
     touched: BTreeSet<RoomId>,
     /// The feeds whose cursors have moved since then.
     moved: BTreeSet<Source>,
+    /// Those that have just been saved, each with when it may be again, and whether it has moved since.
+    lagging: BTreeMap<Source, (Instant, bool)>,
     next_tick: Instant,
     /// The accounts with changes that can wait to be saved, such as read marks, and when they will be.
     marked: BTreeSet<AccountId>,
@@ -90,6 +97,8 @@ struct Cx<E> {
     spared: BTreeSet<Slot>,
     /// Some rooms that have rows were not loaded.
     lacks_rooms: bool,
+    /// The last posts that this node has signed, and those before them.
+    signed: [Set<RecordId>; 2],
     /// Each account's last message in a room that is in slow mode.
     last_sent: BTreeMap<(RoomId, AccountId), (Instant, RecordId)>,
 }
@@ -117,6 +126,17 @@ impl<E> Cx<E> {
 
     fn ticket(&mut self, source: Source) -> Ticket {
         Ticket { number: self.number(), source, caller: None }
+    }
+
+    fn note_signed(&mut self, post: RecordId) {
+        if self.signed[0].len() == MAX_SIGNED {
+            self.signed[1] = mem::take(&mut self.signed[0]);
+        }
+        self.signed[0].insert(post);
+    }
+
+    fn has_signed(&self, post: RecordId) -> bool {
+        self.signed.iter().any(|it| it.contains(&post))
     }
 
     fn push(&mut self, output: Output<E>) {
@@ -162,6 +182,7 @@ impl<E: Clone> Driver<E> {
             numbers,
             spared,
             lacks_rooms,
+            signed: Default::default(),
             last_sent: BTreeMap::new(),
         };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
@@ -180,6 +201,7 @@ impl<E: Clone> Driver<E> {
             blocked,
             touched,
             moved,
+            lagging: BTreeMap::new(),
             next_tick,
             marked,
             next_save,
@@ -236,7 +258,7 @@ impl<E: Clone> Driver<E> {
         if self.load(slot, value).is_none() {
             self.cx.spared.insert(slot);
             if let Slot::Room(id, _) = slot {
-                self.spaces.remove(&id);
+                self.spaces.swap_remove(&id);
                 self.damaged.insert(id);
             }
         }
@@ -627,7 +649,10 @@ impl<E: Clone> Driver<E> {
             }
             self.settle_inherited();
             self.end_claims();
-            self.touched.extend(self.spaces.keys());
+            let restless = self.spaces.iter().filter(|(_, it)| !it.is_at_rest(&self.cx));
+            self.touched.extend(restless.map(|it| *it.0));
+            let ended = self.lagging.extract_if(.., |_, it| it.0 <= now.instant);
+            self.moved.extend(ended.filter(|(_, it)| it.1).map(|it| it.0));
         }
         if now.instant >= self.next_save {
             self.next_save = now.instant + SAVE_MARKS;
@@ -639,7 +664,7 @@ impl<E: Clone> Driver<E> {
             let finished = space.drive(&mut self.cx, &self.accounts);
             let is_kept = now.instant < space.kept_until || self.unclaimed.rooms.contains(&room);
             if finished.is_empty() && space.is_deserted() && !is_kept {
-                self.spaces.remove(&room).expect("it is there").close(&mut self.cx);
+                self.spaces.swap_remove(&room).expect("it is there").close(&mut self.cx);
             }
             finished.into_iter().for_each(|job| self.finish(room, job));
         }
@@ -648,7 +673,14 @@ impl<E: Clone> Driver<E> {
         let has_gap = |room| self.spaces.get(&room).is_some_and(|it| it.expiry.has_gap());
         let is_due = |it: &Source| !matches!(*it, Source::Log(room) if has_gap(room));
         for source in Vec::from_iter(self.moved.extract_if(.., is_due)) {
-            self.feed(source).into_iter().for_each(|(feed, cx)| feed.save(cx));
+            if let Some((_, has_moved)) = self.lagging.get_mut(&source) {
+                *has_moved = true;
+            } else if let Some((feed, cx)) = self.feed(source) {
+                feed.save(cx);
+                let may_lag = matches!(source, Source::Messages(..)) && feed.is_live();
+                self.lagging
+                    .extend(may_lag.then_some((source, (now.instant + SAVE_CURSOR, false))));
+            }
         }
         mem::take(&mut self.cx.outputs)
     }
@@ -701,7 +733,7 @@ impl<E: Clone> Driver<E> {
 }
 
 fn touch<'a, E>(
-    spaces: &'a mut BTreeMap<RoomId, Space<E>>,
+    spaces: &'a mut Map<RoomId, Space<E>>,
     touched: &mut BTreeSet<RoomId>,
     source: Source,
 ) -> Option<&'a mut Space<E>> {

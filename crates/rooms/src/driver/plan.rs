@@ -251,6 +251,7 @@ impl<'a, E> Draft<'a, E> {
         };
         let first_try = key.and_then(|_| room.first_try(self.account.id(), salt, sign));
         let post = first_try.unwrap_or_else(|| sign(room.heading(self.account)));
+        self.cx.note_signed(post.id);
         let has_twins = !self.twins.is_empty();
         let (Twin { node, post, .. }, lower) =
             self.choose_twin(post, key.map_or(0, |it| it.failovers), twins);

@@ -148,6 +148,25 @@ impl<E: Clone> Space<E> {
         feeds.find_map(|it| it.hold_up.as_ref())
     }
 
+    /// Whether time alone gives it nothing to do before its next upkeep.
+    pub fn is_at_rest(&self, cx: &Cx<E>) -> bool {
+        let is_calm = |(key, it): (&Option<KeyId>, &MessageTopic<E>)| {
+            it.feed.is_live() && (it.open_until.is_none() || is_in_use(&self.room, *key))
+        };
+        cx.now.instant < self.next_upkeep
+            && self.has_read
+            && !self.is_held_up
+            && self.jobs.is_empty()
+            && !self.accounts.is_empty()
+            && self.entrance.is_none()
+            && !self.expiry.has_gap()
+            && self.watch.is_empty()
+            && self.room.is_settled()
+            && (LONGEST_UNREAD..=cx.network.retention).contains(&self.room.retention(&cx.network))
+            && self.log.is_live()
+            && self.topics.iter().all(is_calm)
+    }
+
     pub fn is_deserted(&self) -> bool {
         self.accounts.is_empty() && self.jobs.is_empty()
     }
@@ -167,8 +186,13 @@ impl<E: Clone> Space<E> {
             Source::Messages(..) => {
                 // An author can sign for any node, so only a node that the room hears can carry what names another.
                 let is_heard = self.room.hears(&origin);
-                let all = Message::open_all(payload, id, origin, sent_at).into_iter();
-                for message in all.filter(|it| is_heard || it.origin == origin) {
+                let own = (origin == cx.network.node).then(|| {
+                    Message::open_own(payload, id, origin, sent_at, |it| cx.has_signed(it))
+                });
+                let all = own
+                    .flatten()
+                    .map_or_else(|| Message::open_all(payload, id, origin, sent_at), |it| vec![it]);
+                for message in all.into_iter().filter(|it| is_heard || it.origin == origin) {
                     self.room.note_copy(message.post.id, message.post.author, sent_at);
                     self.expiry.spare(&message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
@@ -214,6 +238,10 @@ impl<E: Clone> Space<E> {
             self.is_held_up = !self.is_held_up;
             cx.push(Output::RoomChanged(self.room.id));
         }
+        self.room
+            .take_stored_tries()
+            .into_iter()
+            .for_each(|it| cx.save(Slot::Tried(self.room.id, it), None));
         for part in self.room.take_unsaved() {
             cx.save(Slot::Room(self.room.id, part), self.room.save(part));
         }
@@ -281,6 +309,7 @@ impl<E: Clone> Space<E> {
             } else if topic.left_at.is_none() {
                 // What it has must be shown before anything of the next.
                 topic.left_at = Some(cx.now.instant);
+                topic.open_until = topic.open_until.map(|_| cx.now.instant + LINGER);
                 topic.feed.catch_up(cx);
             }
             if topic.feed.is_finished() && !is_in_use {

@@ -63,6 +63,12 @@ pub(super) struct Watch {
     pairs: Vec<(Instant, Instant, Box<Pair>)>,
 }
 
+impl Watch {
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty() && self.suspects.is_empty() && self.pairs.is_empty()
+    }
+}
+
 /// In the deletion of lower twins, it names the one that replaces them. Readers take it for a message that they
 /// lack. It is its own inverse.
 fn pointer(id: RecordId) -> RecordId {

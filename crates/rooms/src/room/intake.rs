@@ -7,7 +7,7 @@ use base::{Identity, NodeId, Stamp};
 use bytes::Bytes;
 use membership::Credential;
 
-use super::{Carrier, Part, Room, Scope};
+use super::{Carrier, News, Part, Room, Scope};
 use crate::community::Community;
 use crate::crypto::Secret;
 use crate::keyring::{Keyring, flooders};
@@ -43,6 +43,16 @@ impl Room {
     /// The revocations have changed.
     pub(crate) fn recheck_nodes(&mut self) {
         self.news.nodes = true;
+    }
+
+    /// Whether nothing has come since it was last [settled](Self::settle) and saved.
+    pub(crate) fn is_settled(&self) -> bool {
+        let News { changes, grants, deletions, keys, nodes, presences, unsaved, bytes: _ } =
+            &self.news;
+        !(*changes || *keys || *nodes || *presences)
+            && grants.is_empty()
+            && deletions.is_empty()
+            && unsaved.is_empty()
     }
 
     /// This node has other readers.

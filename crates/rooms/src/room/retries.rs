@@ -47,14 +47,17 @@ impl Room {
     }
 
     /// This node publishes that post. If that fails, it may still be stored at any later time, after a
-    /// restart too. Returns the tries that it forgets.
-    pub(crate) fn note_try(&mut self, post: Byline) -> Vec<RecordId> {
+    /// restart too. Returns the try that it forgets.
+    pub(crate) fn note_try(&mut self, post: Byline) -> Option<RecordId> {
         self.tried.retain(|it| it.id != post.id);
-        let is_stored = |it: &mut Byline| self.stored.contains_key(&it.id);
-        let mut forgotten: Vec<_> = self.tried.extract_if(.., is_stored).map(|it| it.id).collect();
-        forgotten.extend((self.tried.len() >= MAX_TRIED).then(|| self.tried.remove(0).id));
+        let forgotten = (self.tried.len() >= MAX_TRIED).then(|| self.tried.remove(0).id);
         self.tried.push(post);
         forgotten
+    }
+
+    /// Forgets the tries that are known to be stored.
+    pub(crate) fn take_stored_tries(&mut self) -> Vec<RecordId> {
+        self.tried.extract_if(.., |it| self.stored.contains_key(&it.id)).map(|it| it.id).collect()
     }
 
     pub(crate) fn load_try(&mut self, post: Byline) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Carrier, Room};
-use crate::record::{About, Act, Byline, Change, Post, Presence, Repeat, Role, Signed};
+use crate::record::{About, Act, Body, Byline, Change, Post, Presence, Repeat, Role, Signed};
 use crate::{AccountId, Kind, RecordId, RoomId};
 
 #[derive(Clone, Debug)]
@@ -94,8 +94,32 @@ impl Message {
 
     /// `None` if `payload` is no message that `origin` may publish in `room`.
     pub fn open(payload: &Bytes, room: RoomId, origin: NodeId, published: Stamp) -> Option<Self> {
+        Self::open_with(Signed::verify, payload, (room, origin), published)
+    }
+
+    /// The same, if it is a post that this node `has_signed`. That needs no check.
+    pub(crate) fn open_own(
+        payload: &Bytes,
+        room: RoomId,
+        origin: NodeId,
+        published: Stamp,
+        has_signed: impl Fn(RecordId) -> bool,
+    ) -> Option<Self> {
+        let trust = |bytes, context: &_| {
+            Signed::<Post>::trust(bytes, context)
+                .filter(|it| has_signed(it.id) && it.body.is_within_limits())
+        };
+        Self::open_with(trust, payload, (room, origin), published)
+    }
+
+    fn open_with(
+        open: impl Fn(Bytes, &(RoomId, NodeId)) -> Option<Signed<Post>>,
+        payload: &Bytes,
+        (room, origin): (RoomId, NodeId),
+        published: Stamp,
+    ) -> Option<Self> {
         let (first_try, post) = codec::decode_prefix::<Option<Stamp>>(payload).ok()?;
-        let post = Signed::verify(payload.slice_ref(post), &(room, origin))?;
+        let post = open(payload.slice_ref(post), &(room, origin))?;
         Some(Self {
             post,
             origin,
