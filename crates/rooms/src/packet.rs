@@ -73,6 +73,12 @@ impl Signed<Change> {
         Item::Change(self.bytes.clone())
     }
 
+    /// Whether one who leaves may publish it under a key that others who have gone still have.
+    pub(crate) fn is_farewell(&self) -> bool {
+        self.is_plain()
+            || matches!(self.body.act, Act::Presence(_) | Act::Waiver(_) | Act::Delete(_))
+    }
+
     /// Whether it goes unsealed. A sender must see every removal whatever keys it lacks, and be able
     /// to check it, or the removed member could have seen to it that they lack one.
     /// One who is banned has no key, and must see when that is lifted.

@@ -70,6 +70,18 @@ struct Verdict {
 }
 
 impl Verdict {
+    /// `None` until all its lists of changes have come.
+    fn of<'a>(
+        removal: &Removal,
+        by: Option<Rank>,
+        lists: impl Fn(&RecordId) -> Option<&'a Ids>,
+    ) -> Option<Self> {
+        let named = |ids: &[RecordId]| ids.iter().filter_map(&lists).flatten().copied().collect();
+        let is_whole = removal.changes.iter().all(|id| lists(id).is_some());
+        let (changes, messages) = (named(&removal.changes), named(&removal.messages));
+        is_whole.then_some(Self { sanction: removal.sanction, by, changes, messages })
+    }
+
     fn takes(&self, role: Role) -> bool {
         match self.sanction {
             Sanction::Purge => false,
@@ -251,6 +263,9 @@ pub(crate) struct Roster {
     pub waived: BTreeMap<AccountId, Ids>,
     /// The hash of the removals that count. While it stays the same, nobody ceases to be a member.
     pub epoch: MessageId,
+    departures: Ids,
+    /// The lists that removals name, whether or not those count, and that have yet to come.
+    missing: Ids,
 }
 
 impl Roster {
@@ -258,6 +273,9 @@ impl Roster {
         let mut judge = Judge::default();
         for record in records {
             judge.actors.extend(is_heeded(&record.body.act).then_some(record.author));
+            if let Act::Remove(removal) = &record.body.act {
+                judge.missing.extend(removal.changes.iter().chain(&removal.messages));
+            }
             match &record.body.act {
                 Act::List(ids) => _ = judge.lists.insert(record.id, ids),
                 Act::Remove(removal) if removal.who == record.author => {
@@ -307,6 +325,64 @@ impl Roster {
         Some(true)
     }
 
+    /// The same for a list. It counts only as part of a removal, so this gives `None` if one has named it.
+    pub fn add_list(&mut self, record: &Record) -> Option<bool> {
+        (!self.missing.contains(&record.id)).then_some(())?;
+        self.actors.insert(record.author);
+        Some(false)
+    }
+
+    /// The same for an unban, on which no other verdict rests. If it counts, its bans must be [lifted](Self::lift).
+    pub fn add_unban(&mut self, record: &Record) -> bool {
+        let counts = self.person(record.author).moderates_by(record);
+        self.actors.insert(record.author);
+        self.valid.extend(counts.then_some(record.id));
+        self.lasting.extend(counts.then_some(record.id));
+        counts
+    }
+
+    /// Returns whether that ban had held.
+    pub fn lift(&mut self, who: AccountId, ban: RecordId) -> bool {
+        self.people.get_mut(&who).is_some_and(|it| it.bans.remove(&ban))
+    }
+
+    /// The same for a resignation. Nothing rests on that of one who has only been a member, and was never accused.
+    pub fn add_resignation<'a>(
+        &mut self,
+        record: &Record,
+        lists: impl Fn(&RecordId) -> Option<&'a Ids>,
+    ) -> Option<bool> {
+        let (id, who, Act::Remove(removal)) = (record.id, record.author, &record.body.act) else {
+            return None;
+        };
+        if removal.who != who
+            || self.accused.contains(&who)
+            || self.person(who).was_above(Role::Member)
+        {
+            return None;
+        }
+        self.actors.insert(who);
+        self.missing.extend(
+            removal.changes.iter().chain(&removal.messages).filter(|it| lists(it).is_none()),
+        );
+        let verdict = Verdict::of(removal, None, lists).filter(|it| it.takes(Role::Member));
+        let person = self
+            .people
+            .get_mut(&who)
+            .filter(|it| it.grants.iter().any(|it| !it.after.contains(&id)));
+        let Some((person, verdict)) = person.zip(verdict) else { return Some(false) };
+        for grant in person.grants.iter_mut().filter(|it| !it.after.contains(&id)) {
+            grant.ends.insert(grant.ends.partition_point(|it| *it < id), id);
+            self.departures.insert(grant.id.unwrap_or(id));
+        }
+        person.removals.insert(id, verdict);
+        self.valid.insert(id);
+        self.lasting.extend(removal.changes.iter().chain([&id]));
+        self.sparing.extend(&removal.messages);
+        self.epoch = epoch(&self.departures);
+        Some(true)
+    }
+
     pub fn person(&self, id: AccountId) -> &Person {
         self.people.get(&id).unwrap_or(&STRANGER)
     }
@@ -332,6 +408,10 @@ impl Roster {
     pub fn has_member(&self, id: AccountId) -> bool {
         self.person(id).role().is_some_and(|role| role != Role::Link)
     }
+}
+
+fn epoch(departures: &Ids) -> MessageId {
+    crypto::hash("ledgerpost 3 room epoch", departures)
 }
 
 /// Whether the roster depends on such a record.
@@ -360,6 +440,7 @@ struct Judge<'a> {
     accused: BTreeSet<AccountId>,
     actors: BTreeSet<AccountId>,
     departures: Ids,
+    missing: Ids,
 }
 
 impl<'a> Judge<'a> {
@@ -388,9 +469,34 @@ impl<'a> Judge<'a> {
         }
         let about =
             self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
-        let epoch = crypto::hash("ledgerpost 3 room epoch", &self.departures);
-        let Self { people, deleted, valid, lasting, sparing, accused, actors, .. } = self;
-        Roster { people, about, deleted, valid, lasting, sparing, accused, actors, waived, epoch }
+        self.missing.retain(|it| !self.lists.contains_key(it));
+        let Self {
+            people,
+            deleted,
+            valid,
+            lasting,
+            sparing,
+            accused,
+            actors,
+            departures,
+            missing,
+            ..
+        } = self;
+        let epoch = epoch(&departures);
+        Roster {
+            people,
+            about,
+            deleted,
+            valid,
+            lasting,
+            sparing,
+            accused,
+            actors,
+            waived,
+            epoch,
+            departures,
+            missing,
+        }
     }
 
     /// The removals that end a grant: those from above, and its holder's own that all of those name.
@@ -426,14 +532,8 @@ impl<'a> Judge<'a> {
         all
     }
 
-    /// `None` until all its lists of changes have come.
     fn verdict(&self, removal: &Removal, by: Option<Rank>) -> Option<Verdict> {
-        let named = |lists: &[RecordId]| {
-            lists.iter().filter_map(|id| self.lists.get(id).copied()).flatten().copied().collect()
-        };
-        let is_whole = removal.changes.iter().all(|id| self.lists.contains_key(id));
-        let (changes, messages) = (named(&removal.changes), named(&removal.messages));
-        is_whole.then_some(Verdict { sanction: removal.sanction, by, changes, messages })
+        Verdict::of(removal, by, |id| self.lists.get(id).copied())
     }
 
     /// Carries out a change that no removal has voided, if its `rank` allows it.

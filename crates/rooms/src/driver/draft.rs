@@ -93,6 +93,21 @@ pub(super) struct Draft<'a, E> {
 }
 
 impl Room {
+    /// The latest that members have been given, though some may have gone since.
+    fn last_key(&self) -> Option<Secret> {
+        let Self { keyring, roster, secrets, .. } = self;
+        let in_use = || keyring.in_use.iter().find_map(|it| secrets.get(it));
+        let made = self.records().filter_map(|it| match &it.body.act {
+            Act::Key(key)
+                if roster.is_in_good_standing(it.author) && keyring.used.contains(&key.id) =>
+            {
+                secrets.get(&key.id)
+            }
+            _ => None,
+        });
+        keyring.current.or_else(|| in_use().or_else(|| made.max_by_key(|it| it.1)).map(|it| it.0))
+    }
+
     /// Whether members would get a message that this node sent now.
     pub(super) fn is_ready_for_messages(&self, network: &Network) -> bool {
         self.hears(&network.node)
@@ -283,16 +298,12 @@ impl<'a, E> Draft<'a, E> {
     fn ready_key(&mut self) -> Result<Secret, Error<E>> {
         let room = self.room;
         let after = self.roster_after();
-        // The farewell of one who is out already is not worth a key, and a topic, of its own.
-        let is_farewell = |it: &Signed<Change>| {
-            it.is_plain()
-                || matches!(it.body.act, Act::Presence(_) | Act::Waiver(_) | Act::Delete(_))
-        };
-        if !room.roster.has_member(self.account.id())
-            && self.records.iter().all(is_farewell)
-            && let Some((last, _)) = room.keyring.in_use.iter().find_map(|it| room.secrets.get(it))
+        // A farewell is not worth a key, and a topic, of its own.
+        if !after.has_member(self.account.id())
+            && self.records.iter().all(Signed::is_farewell)
+            && let Some(last) = room.last_key()
         {
-            return Ok(*last);
+            return Ok(last);
         }
         // One who leaves must not make the key that follows.
         let roster = if after.has_member(self.account.id()) { &after } else { &room.roster };

@@ -1,8 +1,8 @@
 //! A room's requests, from the reads that they wait for to their last publish.
 //!
 //! One job at a time writes to the log, so each is planned on all that the last one did. Only joins share
-//! a turn, and then cross as they would through different nodes. Messages leave side by side, in the order
-//! in which they were asked for. Accounts take turns, however many jobs each has.
+//! a turn, or plain members' leaves, and then cross as they would through different nodes. Messages leave side by
+//! side, in the order in which they were asked for. Accounts take turns, however many jobs each has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -13,13 +13,14 @@ use base::{Identity, Instant, Stamp};
 use super::api::{Action, Done, Founding, Output, Source, Ticket};
 use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
+use super::moves::LONGEST_WAIT;
 use super::plan::{Listed, Next, Outcome};
 use super::space::{LINGER, Space};
 use super::twins::{Pair, Twin};
 use super::{Accounts, Cx, FRESH, Slot};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
-use crate::record::{About, Byline, Ids, Role};
+use crate::record::{About, Byline, Ids, Role, Signed};
 use crate::room::Carrier;
 use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope};
 
@@ -41,6 +42,8 @@ pub(super) enum Task {
     Act(Action),
     Look,
     Upkeep,
+    /// Makes the room's [next key](super::moves).
+    Move,
     Carry(Vec<Message>),
     /// Removes the [strays](Room::strays).
     Dismiss,
@@ -58,6 +61,8 @@ pub(super) struct Job<E> {
     call: Option<u64>,
     pub account: AccountId,
     task: Task,
+    /// As of its last wait for the turn.
+    crowd: Option<Crowd>,
     /// The post that its message stands in for. A new one would name the purge that has taken that.
     pub renews: Option<Byline>,
     number: u64,
@@ -91,18 +96,29 @@ pub(super) struct Finished<E> {
 /// Who may write to the log, during one pass over the jobs.
 #[derive(Default)]
 struct Turn {
-    /// The numbers of the jobs that have it, each with its account if it is a join.
-    holders: BTreeMap<u64, Option<AccountId>>,
-    /// An earlier job that is no join waits for it. Joins that kept coming would never let go.
+    /// The numbers of the jobs that have it, each with its account and its crowd, if it has one.
+    holders: BTreeMap<u64, (AccountId, Option<Crowd>)>,
+    /// An earlier job waits for it, which cannot share it. A crowd that kept coming would never let go.
     is_wanted: bool,
+}
+
+/// Jobs that can share a turn.
+#[derive(Clone, Copy, PartialEq)]
+enum Crowd {
+    Joins,
+    Leaves,
 }
 
 impl Turn {
     fn update<E>(&mut self, job: &Job<E>) {
         match job.has_turn() {
-            true => self.holders.insert(job.number, job.is_join().then_some(job.account)),
+            true => self.holders.insert(job.number, (job.account, job.crowd)),
             false => self.holders.remove(&job.number),
         };
+    }
+
+    fn is_held_by(&self, crowd: Option<Crowd>) -> bool {
+        crowd.is_some() && self.holders.values().all(|it| it.1 == crowd)
     }
 }
 
@@ -249,6 +265,7 @@ impl<E: Clone> Space<E> {
             scopes,
             stage,
             renews: None,
+            crowd: None,
             twins: Vec::new(),
         });
         Ok(self.jobs.last_mut().expect("it is there"))
@@ -393,8 +410,13 @@ impl<E: Clone> Space<E> {
                     if !self.is_read_for(cx, job, account)? || is_in_doubt {
                         return Ok(());
                     }
+                    let has_waited = cx.now.instant + PATIENCE >= job.deadline + LONGEST_WAIT;
+                    if job.is_waiting_send() && self.awaits_move(cx) && !has_waited {
+                        return Ok(());
+                    }
+                    job.crowd = self.crowd(job);
                     if self.writes_log(cx, job) && !self.may_take(turn, job) {
-                        turn.is_wanted |= !job.is_join();
+                        turn.is_wanted |= !turn.is_held_by(job.crowd);
                         return Ok(());
                     }
                     let (ticket, room) = (cx.ticket(log), self.room.id);
@@ -475,18 +497,29 @@ impl<E: Clone> Space<E> {
         }
     }
 
-    fn may_take(&self, turn: &Turn, job: &Job<E>) -> bool {
-        if !job.is_join() {
-            return turn.holders.keys().all(|it| *it == job.number);
+    fn crowd(&self, job: &Job<E>) -> Option<Crowd> {
+        let is_plain = || self.room.role(job.account) <= Some(Role::Member);
+        match job.task {
+            Task::Join(_) => Some(Crowd::Joins),
+            Task::Act(Action::Leave) => is_plain().then_some(Crowd::Leaves),
+            _ => None,
         }
+    }
+
+    fn may_take(&self, turn: &Turn, job: &Job<E>) -> bool {
+        let Some(crowd) = job.crowd else { return turn.holders.keys().all(|it| *it == job.number) };
         // Two must not each make the next key, or each take the last place.
-        let can_cross = || {
-            self.room.address.kind != Kind::Private
-                || (self.room.keyring.is_ready()
-                    && self.room.roster.holders().count() + turn.holders.len() < MAX_MEMBERS)
+        let (room, is_ready) = (&self.room, self.room.keyring.is_ready());
+        let can_cross = || match crowd {
+            _ if room.address.kind != Kind::Private => true,
+            Crowd::Joins => {
+                is_ready && room.roster.holders().count() + turn.holders.len() < MAX_MEMBERS
+            }
+            Crowd::Leaves => is_ready || room.only_read(&room.unconfirmed).all(Signed::is_farewell),
         };
         !turn.is_wanted
-            && turn.holders.values().all(|it| it.is_some_and(|other| other != job.account))
+            && turn.is_held_by(job.crowd)
+            && turn.holders.values().all(|it| it.0 != job.account)
             && (turn.holders.is_empty() || can_cross())
     }
 

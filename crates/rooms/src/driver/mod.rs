@@ -12,6 +12,7 @@ mod expiry;
 mod feed;
 mod follow_up;
 mod jobs;
+mod moves;
 mod plan;
 mod recall;
 mod refresh;

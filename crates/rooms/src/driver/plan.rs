@@ -123,6 +123,10 @@ impl<'a, E> Draft<'a, E> {
                 self.upkeep(true);
                 Outcome::Done(Done::Ok)
             }
+            Task::Move => {
+                self.prepare();
+                Outcome::Done(Done::Ok)
+            }
             Task::Dismiss => {
                 self.check_heard(self.room.is_open())?;
                 self.dismiss_strays(listed);

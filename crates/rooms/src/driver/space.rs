@@ -12,6 +12,7 @@ use super::entrance::Entrance;
 use super::expiry::Expiry;
 use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
+use super::moves::Move;
 use super::twins::Watch;
 use super::{Accounts, Cx, Slot};
 use crate::room::Carrier;
@@ -46,6 +47,7 @@ pub(super) struct Space<E> {
     pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
     pub jobs: Vec<Job<E>>,
     pub watch: Watch,
+    pub next_move: Option<Move>,
     /// The first letter that was owed at the last upkeep.
     pub owed: Option<RecordId>,
     /// This node renews a record whose latest copy has had this part of the retention.
@@ -79,6 +81,7 @@ impl<E: Clone> Space<E> {
             topics: BTreeMap::new(),
             jobs: Vec::new(),
             watch: Watch::default(),
+            next_move: None,
             owed: None,
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
@@ -161,6 +164,7 @@ impl<E: Clone> Space<E> {
             && self.entrance.is_none()
             && !self.expiry.has_gap()
             && self.watch.is_empty()
+            && !self.awaits_move(cx)
             && self.room.is_settled()
             && (LONGEST_UNREAD..=cx.network.retention).contains(&self.room.retention(&cx.network))
             && self.log.is_live()
@@ -216,6 +220,7 @@ impl<E: Clone> Space<E> {
             self.upkeep(cx, accounts);
         }
         self.part_twins(cx, accounts);
+        self.plan_move(cx, accounts);
         let finished = self.run_jobs(cx, accounts);
         if !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined) {
             self.log.drive(cx, true);

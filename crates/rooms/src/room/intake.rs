@@ -47,11 +47,12 @@ impl Room {
 
     /// Whether nothing has come since it was last [settled](Self::settle) and saved.
     pub(crate) fn is_settled(&self) -> bool {
-        let News { changes, grants, deletions, keys, nodes, presences, unsaved, bytes: _ } =
+        let News { changes, grants, deletions, others, keys, nodes, presences, unsaved, bytes: _ } =
             &self.news;
         !(*changes || *keys || *nodes || *presences)
             && grants.is_empty()
             && deletions.is_empty()
+            && others.is_empty()
             && unsaved.is_empty()
     }
 
@@ -68,14 +69,17 @@ impl Room {
     ) -> Settled {
         let (mut settled, judged) = (Settled::default(), self.judged);
         let mut has_news = self.news.changes || self.news.keys;
-        let has_keys =
-            self.address.kind == Kind::Private && (has_news || !self.news.grants.is_empty());
+        let has_keys = self.address.kind == Kind::Private
+            && (has_news || !self.news.grants.is_empty() || !self.news.others.is_empty());
         let readers = if has_keys { readers() } else { Vec::new() };
         // A key may open a grant, whose holder's word for older keys then counts.
         let mut has_grown = false;
         loop {
             for id in mem::take(&mut self.news.grants) {
                 has_grown |= !self.news.changes && self.judge_grant(id, &mut settled);
+            }
+            for id in mem::take(&mut self.news.others) {
+                has_grown |= !self.news.changes && self.judge_other(id, &mut settled);
             }
             if mem::take(&mut self.news.changes) {
                 self.news.deletions.clear();
@@ -170,6 +174,11 @@ impl Room {
             Act::Delete(_) => self.news.deletions.push(record.id),
             // Whether a void link is passed on depends on its author's others.
             Act::Grant { role, .. } if *role != Role::Link => self.news.grants.push(record.id),
+            Act::List(_) => self.news.others.push_front(record.id),
+            Act::Unban(_) => self.news.others.push_back(record.id),
+            Act::Remove(it) if it.who == record.author && self.address.kind == Kind::Private => {
+                self.news.others.push_back(record.id)
+            }
             Act::Key(_) | Act::OldKeys { .. } => self.news.keys = true,
             _ => self.news.changes = true,
         }
@@ -299,6 +308,41 @@ impl Room {
             self.unconfirmed_moves.extend(record.is_plain().then_some(id));
         }
         counts
+    }
+
+    /// The same for one of the [`others`](News::others).
+    fn judge_other(&mut self, id: RecordId, settled: &mut Settled) -> bool {
+        let Self { records, roster, .. } = self;
+        let (record, act) =
+            (&records[&id].0, |id: &RecordId| records.get(id).map(|it| &it.0.body.act));
+        let verdict = match &record.body.act {
+            Act::List(_) => roster.add_list(record),
+            Act::Unban(bans) => {
+                let (counts, reviews) = (roster.add_unban(record), settled.reviews.len());
+                for ban in bans.iter().filter(|_| counts) {
+                    if let Some(Act::Remove(removal)) = act(ban)
+                        && roster.lift(removal.who, *ban)
+                    {
+                        settled.reviews.push(Scope::Author(removal.who));
+                    }
+                }
+                self.unconfirmed.extend((counts && !self.stored.contains_key(&id)).then_some(id));
+                // A community counts the reports of one who is no longer banned.
+                (self.community.is_none() || settled.reviews.len() == reviews).then_some(counts)
+            }
+            _ => {
+                let list =
+                    |id: &_| if let Some(Act::List(ids)) = act(id) { Some(ids) } else { None };
+                let verdict = roster.add_resignation(record, list);
+                settled
+                    .reviews
+                    .extend((verdict == Some(true)).then_some(Scope::Author(record.author)));
+                verdict
+            }
+        };
+        self.news.changes = verdict.is_none();
+        self.judged += 1;
+        verdict == Some(true)
     }
 
     /// No other verdict rests on a deletion, so the room need not be judged anew. Returns whether it counts.

@@ -89,6 +89,8 @@ struct News {
     changes: bool,
     grants: Vec<RecordId>,
     deletions: Vec<RecordId>,
+    /// Unbans, and resignations with their lists, which come first.
+    others: VecDeque<RecordId>,
     keys: bool,
     nodes: bool,
     presences: bool,

@@ -333,9 +333,18 @@ fn a_grant_costs_the_same_however_long_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "the whole log was judged again")]
 fn an_unban_costs_the_same_however_long_the_log() {
-    let cost =
-        cost_of_ten(|rng| record::Act::Unban([RecordId(base::MessageId(rng.bytes()))].into()));
+    let unban = |rng: &mut Rng| record::Act::Unban([RecordId(base::MessageId(rng.bytes()))].into());
+    assert_eq!(cost_of_ten(unban), 10);
+}
+
+#[test]
+#[should_panic(expected = "the whole log was judged again")]
+fn a_ban_costs_the_same_however_long_the_log() {
+    let cost = cost_of_ten(|rng| {
+        let (who, sanction) = (AccountId(base::NodeId(rng.bytes())), record::Sanction::Ban);
+        let (changes, messages, salt) = Default::default();
+        record::Act::Remove(record::Removal { who, sanction, changes, messages, salt })
+    });
     assert!(cost < 1000, "the whole log was judged again");
 }

@@ -249,3 +249,48 @@ fn a_newcomer_gets_the_old_keys_from_one_who_was_once_put_out() {
         world.all_see(&[dan], room, &["history", "moved"]);
     }
 }
+
+/// A private room of 100 on five nodes, and its people. The first of them owns it.
+fn large_room() -> (World, RoomId, Vec<Who>) {
+    let (mut world, first) = World::of(["Ada", "Bob", "Cy", "Di", "Ed"]);
+    let (room, mut all) = (world.room(Kind::Private, &first[..1]), first.to_vec());
+    all.extend((5..100).map(|it| world.add_account(first[it % 5].node, &format!("u{it}"))));
+    let link = world.link(all[0], room);
+    let joins = Vec::from_iter(all[1..].iter().map(|it| world.start(*it, Request::Join(link))));
+    joins.into_iter().for_each(|it| _ = world.finish(it).unwrap());
+    world.run(FRESH);
+    (world, room, all)
+}
+
+#[test]
+fn one_key_follows_many_leaves_and_no_send_is_refused() {
+    let (mut world, room, all) = large_room();
+    let (senders, leavers) = (&all[..5], &all[70..]);
+    let keys = Modified::of(&world, all[0], room).secrets.len();
+    let judged =
+        |world: &World| world.nodes[all[0].node].driver.room(all[0].id, room).unwrap().judged;
+    let before = judged(&world);
+    let leaves =
+        Vec::from_iter(leavers.iter().map(|it| world.start(*it, Request::In(room, Action::Leave))));
+    leaves.into_iter().for_each(|it| _ = world.finish(it).unwrap());
+    world.run(SECOND / 4);
+    let sends =
+        Vec::from_iter(senders.iter().map(|it| world.start(*it, Request::In(room, send("hi")))));
+    sends.into_iter().for_each(|it| _ = world.finish(it).unwrap());
+    world.all_see(senders, room, &["hi"; 5]);
+    assert_eq!(Modified::of(&world, all[0], room).secrets.len(), keys + 1);
+    // Each has a resignation, and a list.
+    assert_eq!(judged(&world) - before, 2 * leavers.len());
+    assert_eq!(world.members(all[0], room).len(), 70);
+}
+
+#[test]
+fn a_sender_makes_the_key_if_the_chosen_node_does_not() {
+    let (mut world, room, all) = large_room();
+    // The lot falls anew after each leave. No other node hears of one.
+    all[1..5].iter().for_each(|it| world.nodes[it.node].lag = 600 * SECOND);
+    for leaver in all[5..].iter().filter(|it| it.node == all[0].node).take(4) {
+        world.act(*leaver, room, Action::Leave);
+        world.say(all[0], room, "hi");
+    }
+}
