@@ -150,7 +150,7 @@ paths:
   /v1/chat:
     get:
       operationId: chatWebSocket
-      summary: Make the calls under /v1/chat/, pipelined on one WebSocket. Their manual is rooms.md.
+      summary: Make the calls under /v1/chat/, pipelined on one WebSocket, which can also push updates. Their manual is rooms.md.
       responses:
         "101": { description: The WebSocket is open. }
         default: { $ref: "#/components/responses/Error" }

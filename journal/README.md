@@ -334,6 +334,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [An undated export says what it had](what-an-undated-export-had.md)
 - [A community is one room, whose rules fold messages and void none](communities.md)
 - [Rooms converge without an agreed order](rooms-without-an-order.md)
+- [Rooms push their updates, and keep their tails in memory](fast-rooms.md)
+- [One key follows many leaves](one-key-for-many-leaves.md)
 - [Why rooms do not use p2panda](rooms-trying-p2panda.md)
 - [Copies of a room's key are repeatable, by a published construction](rooms-review-of-key-copies.md)
 - [One set of calls serves every interface](rooms-in-the-node.md)

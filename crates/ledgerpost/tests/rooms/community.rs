@@ -133,7 +133,7 @@ async fn a_channels_mark_reaches_the_siblings() {
     bob.call("mark_read", json!({ "room": room, "channel": "seeds", "message": message })).await;
     let there = Person { node: b, ..bob };
     eventually(json!([1, 0]), async || {
-        let channels = there.me().await["rooms"][0]["community"]["channels"].take();
+        let channels = there.me().await["rooms"][0]["community"]["channels"].clone();
         json!([channels[0]["unread"], channels[1]["unread"]])
     })
     .await;
