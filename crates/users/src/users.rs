@@ -142,6 +142,9 @@ impl Users {
             replica.waive_read();
             store.lacks_old_topic = false;
         }
+        if legacy.is_copy && !(store.has_key || is_new_key || is_fresh) {
+            replica.forget_age();
+        }
         store.lacks_old_topic |= legacy.has_file;
         let owed = replica.owed().iter().filter_map(|place| match replica.log.record(*place) {
             Some(Record::End(id)) => Some(id),

@@ -2,6 +2,7 @@
 
 After the backup, a link's one use is spent and the admin token is replaced. The operator confirms the users, whose list shows no link.
 With --keyless the backup has neither `users.db` nor `users.key`, as one of 0.4.0, and nobody confirms anything.
+With --rolled-back too, its data folder is the very one that it ran in, as on a disk that is rolled back to 0.4.0.
 With --control it is restored at once."""
 
 import shutil
@@ -27,11 +28,15 @@ with network() as net:
     time.sleep(2)
     home.stop()
     time.sleep(0 if "--control" in sys.argv else 45)
+    data = shutil.move(home.data, net.folder / "data")
     shutil.rmtree(home.home)
     restore(home, backup)
+    if "--rolled-back" in sys.argv:
+        shutil.move(data, home.data)
     need(within(30, home.start().ready), "it did not come back")
     if is_keyless:
         works = within(10, lambda: admin.ask("me")[0] == 200)
+        need(works or "user confirm" in admin.ask("me")[1]["message"], "the token gets no clear refusal")
         verdict(works, f"the replaced admin token works: {works}")
     need(within(30, lambda: "warning" in home.health()[1] or admin.ask("me")[0] == 200), "it read nothing")
     confirm(home)

@@ -15,12 +15,14 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use base::{Identity, NodeId};
 
-use crate::ACCOUNTS_FILE;
 use crate::log::{Id, Log, Record, hash};
+use crate::{ACCOUNTS_FILE, KEYS_FOLDER};
 use marks::{AdminMarks, Mark};
 use revoked_tokens::RevokedTokens;
 
 pub const FILE: &str = "users.json";
+/// A node writes it once it has met its network.
+const KNOWN_STORES_FILE: &str = "known-stores";
 
 #[derive(Default)]
 pub struct Legacy {
@@ -29,6 +31,8 @@ pub struct Legacy {
     pub has_file: bool,
     /// Its users may have been revoked since, with no trace.
     pub is_suspect: bool,
+    /// The node has run, but not last in this very folder. So it may have run a later release since.
+    pub is_copy: bool,
 }
 
 /// The name of the topic in which those releases keep a node's revocations, as bare hashes.
@@ -61,10 +65,15 @@ pub fn read(home: &Path, data: &Path, log: &Log, node: NodeId, admin: Id) -> Res
     if !has_admin {
         legacy.records.extend(replaced_admin_tokens(home, &list, node, admin).map(Record::End));
     }
+    let has_run = !AdminMarks::find(home).is_empty() || home.join(KNOWN_STORES_FILE).exists();
+    // The first releases sealed nothing.
+    let ran_here = list.is_original || !list.is_sealed && data.join(KEYS_FOLDER).is_dir();
+    legacy.is_copy = has_run && !ran_here;
     if legacy.has_file {
         let file =
             user_file::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let is_trusted = file.is_trusted(&path.metadata()?, data, &mark, &list);
+        legacy.is_copy &= !is_trusted;
         let records = file.records();
         let is_new = |record: &Record| match record {
             Record::User(it) => log.person(it.id).is_none() && !log.is_ended(it.id),

@@ -42,6 +42,8 @@ pub struct RevokedTokens {
     pub era: Option<String>,
     /// It has a seal, if only a copy.
     pub is_sealed: bool,
+    /// That seal is the very file that the node wrote.
+    pub is_original: bool,
     /// The admin token that it last saw.
     pub admin: Option<Admin>,
     written: Option<String>,
@@ -68,6 +70,7 @@ impl RevokedTokens {
             hashes: words.filter_map(|it| it.parse().ok()).collect(),
             era: seal.as_ref().filter(is_whole).map(|seal| seal.era.clone()),
             is_sealed: seal.is_some(),
+            is_original: seal.as_ref().is_some_and(|seal| seal.birth.is_at(&note)),
             admin: seal.and_then(|seal| seal.admin),
             written,
         })

@@ -165,6 +165,11 @@ impl Replica {
         self.is_waived = true;
     }
 
+    /// Its key is new, but the node may have had another, whose log the network has forgotten.
+    pub fn forget_age(&mut self) {
+        (self.keys[0].made, self.standing.whole_at) = (Stamp(0), Stamp(0));
+    }
+
     /// Whether it is trusted only while it is read again and again.
     pub fn can_lapse(&self) -> bool {
         self.log.is_shared() && !self.is_waived

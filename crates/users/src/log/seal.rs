@@ -21,7 +21,7 @@ pub struct Key {
     /// finds that there is a log.
     pub log: Id,
     pub(super) secret: Secret,
-    /// The network had no record before. Zero if this secret has replaced another.
+    /// The network had no record before. Zero if this secret has replaced another, or may have.
     pub made: Stamp,
     /// Those that it has replaced.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -109,6 +109,32 @@ fn files_that_are_older_than_the_network_remembers_admit_nobody_until_they_are_c
 }
 
 #[test]
+fn the_admin_token_in_a_copy_of_an_earlier_releases_folder_waits_for_the_operator() {
+    for is_copy in [false, true] {
+        let home = tempfile::tempdir().unwrap();
+        let (path, note) = (home.path(), home.path().join("data/users-written"));
+        fs::create_dir_all(path.join("data").join(crate::KEYS_FOLDER)).unwrap();
+        fs::write(path.join("admin.token"), "old").unwrap();
+        fs::write(path.join(format!("admin.mark-1-{:.16}", hash("old").to_string())), "").unwrap();
+        fs::write(&note, "").unwrap();
+        let birth = durable::Birth::of(&if is_copy { path } else { &note }.metadata().unwrap());
+        let seal = json!({ "birth": birth, "era": "e", "listed_bytes": 0 });
+        fs::write(&note, format!("0\n{seal}\n")).unwrap();
+        for _ in 0..2 {
+            let users = open(path);
+            assert_eq!(read_nothing(&users, Duration::ZERO), is_copy.then_some(Doubt::Expired));
+            assert_eq!(users.find("old").is_ok(), !is_copy);
+            // As if it had died before it could save more than its key.
+            fs::remove_file(path.join(USERS_FILE)).unwrap();
+        }
+        let users = open(path);
+        users.confirm(clock::wall_clock()).unwrap();
+        assert_eq!(read_nothing(&users, Duration::ZERO), None);
+        users.find("old").unwrap();
+    }
+}
+
+#[test]
 fn siblings_keep_nothing_that_gives_the_key_of_an_account_that_has_moved() {
     let home = tempfile::tempdir().unwrap();
     let users = open(home.path());
@@ -274,6 +300,7 @@ fn the_backup_that_is_made_for_an_upgrade_from_format_1_needs_confirming() {
 #[test]
 fn an_admin_token_that_an_earlier_releases_marks_call_replaced_gets_a_successor() {
     let home = tempfile::tempdir().unwrap();
+    fs::create_dir_all(home.path().join("data").join(crate::KEYS_FOLDER)).unwrap();
     for (number, token) in ["old", "new"].into_iter().enumerate() {
         fs::write(
             home.path().join(format!("admin.mark-{number}-{:.16}", hash(token).to_string())),
