@@ -569,7 +569,7 @@ impl<E: Clone> Space<E> {
                 return Ok(false);
             }
             Task::Act(Action::Send { .. }) if self.room.address.kind == Kind::Private => {
-                (Need::New, own_messages)
+                (Need::Within(FRESH), own_messages)
             }
             Task::Act(Action::Typing) if is_moderated => (Need::Within(FRESH / 2), None),
             Task::Act(Action::Typing) => (Need::Any, None),
