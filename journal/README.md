@@ -686,6 +686,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Overloaded keepers are called unreachable](overloaded-keepers-are-called-unreachable.md)
 - [Set-ups that needed luck](set-ups-that-needed-luck.md)
 - [Failures of CI that came from set-ups](failures-that-came-from-set-ups.md)
+- [A second look at the known losses](a-second-look-at-known-losses.md)
 - [A node aborted when it could not print why it stopped](an-error-that-cannot-be-printed.md)
 - [Streams behind full lines were late, and lost nothing](streams-behind-full-lines.md)
 - [Two commands that set up one folder at once](two-commands-in-one-folder.md)

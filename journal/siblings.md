@@ -48,7 +48,7 @@ The hash of her own token is also her id. In the topic that 0.4.0 reads, a marke
 ## Two first accounts
 
 Two siblings that each made a user's first account would leave the rooms of one behind. To make accounts with their users would have a node follow two topics for each user who never chats.
-So among siblings the first key follows from the secret and the user's id. Whoever has the secret can read the keys in the log anyway.
+So among siblings the first key follows from the secret and the user's id. Whoever has the secret can read the keys in the log anyway. [A seed for each user](a-seed-for-each-user.md) has since replaced that.
 
 The first key of Web Push follows from the secret too. While it was random, three siblings that were asked at once gave three keys.
 
