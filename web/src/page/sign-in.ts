@@ -91,6 +91,8 @@ function forgetSession(): void {
 }
 
 function endSession(): void {
+  // A sign-out changes several keys, and a reload for each would cut the one before it short.
+  removeEventListener("storage", followSignOut);
   forgetSession();
   location.reload();
 }
