@@ -75,7 +75,7 @@ test("a newcomer signs up by the operator's link, and joins by a room's link fro
   await page.getByLabel("Your name").fill("Zoë");
   await page.getByRole("button", { name: "Sign up" }).click();
   await page.getByRole("button", { name: "Continue" }).click();
-  await press(page, "Join");
+  await closed(page);
   await shows(page, ["earlier"]);
   await say(page, "hello");
   await ada.page.locator(".message .sender", { hasText: "Zoë" }).waitFor();

@@ -40,7 +40,7 @@ let drawPending = true;
 const linked = new URLSearchParams(location.hash.slice(1));
 const [signUpCode, resetCode] = [linked.get("signup"), linked.get("reset")];
 const [roomLink, messageLink, topicLink] = ["join", "message", "topic"].map((it) => linked.get(it));
-if (signUpCode) await signUp(signUpCode);
+if (signUpCode) await signUp(signUpCode, { join: roomLink ?? undefined });
 else if (resetCode) await signUp(resetCode, { isReset: true });
 const hint = "Chat with the token that this node's operator gave you.";
 const [client, endpoint] = await signIn(hint, async (home) => {
@@ -121,7 +121,7 @@ if (topicLink && !channels.join(topicLink)) account.open();
 draw();
 onSightChange(changed);
 onNotificationClick((link) => void openMessage(link));
-if (roomLink) showAddRoom(account, roomLink);
+if (roomLink) showAddRoom(account, roomLink, { isAgreed: !!signUpCode });
 if (messageLink) await openMessage(messageLink);
 
 async function openMessage(link: string): Promise<void> {

@@ -39,6 +39,17 @@ export function markdown(text: string): Child {
   return !isPlain && !isTooDeep && elements(tokens.values(), plain);
 }
 
+/** For a line that only recalls the text. */
+export function withoutMarks(text: string): string {
+  const tokens = parser.parse(text, {}).flatMap((it) => it.children ?? [it]);
+  return (
+    tokens
+      .map((it) => it.content + (it.block ? " " : ""))
+      .join("")
+      .trim() || text
+  );
+}
+
 /** Takes tokens up to the one that closes their parent. */
 function elements(tokens: Iterator<Token, undefined>, show: (text: string) => Child): Child[] {
   const all: Child[] = [];

@@ -11,7 +11,7 @@ import { textOf } from "./text.ts";
 /** A sender's messages this close together stand under one heading. */
 export const RUN_MS = 5 * 60_000;
 /** As many as the style sheet has. */
-const HUES = 6;
+const HUES = 10;
 
 export const day = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
 export const dateAndTime = new Intl.DateTimeFormat(undefined, {

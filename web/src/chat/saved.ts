@@ -47,6 +47,8 @@ export interface Unsent extends Place {
   key: string;
   text: string;
   reply_to?: string;
+  channel?: string;
+  thread?: string;
   /** Higher for a later one. */
   number: number;
   /** By the device's clock. */
@@ -129,21 +131,31 @@ export class Saved {
     this.vault.setForTab("room", room || NO_ROOM);
   }
 
-  draftIn(room: string): string {
-    return this.vault.getForTab(`draft ${room}`) ?? "";
+  /** The channel of a community that this tab showed last. */
+  channelIn(room: string): string | undefined {
+    return this.vault.getForTab(`channel ${room}`);
   }
 
-  setDraftIn(room: string, text: string): void {
-    this.vault.setForTab(`draft ${room}`, text);
+  setChannelIn(room: string, channel = ""): void {
+    this.vault.setForTab(`channel ${room}`, channel);
+  }
+
+  /** By the key of a room, a channel or a thread. */
+  draftIn(place: string): string {
+    return this.vault.getForTab(`draft ${place}`) ?? "";
+  }
+
+  setDraftIn(place: string, text: string): void {
+    this.vault.setForTab(`draft ${place}`, text);
   }
 
   /** The message that this tab's draft answers. */
-  replyIn(room: string): string | undefined {
-    return this.vault.getForTab(`reply ${room}`);
+  replyIn(place: string): string | undefined {
+    return this.vault.getForTab(`reply ${place}`);
   }
 
-  setReplyIn(room: string, message = ""): void {
-    this.vault.setForTab(`reply ${room}`, message);
+  setReplyIn(place: string, message = ""): void {
+    this.vault.setForTab(`reply ${place}`, message);
   }
 
   /** The cursor up to which a channel has been read. */

@@ -32,16 +32,17 @@ export abstract class Sender {
     return this.outgoing.some(({ problem }) => problem);
   }
 
-  send(text: string, reply_to?: string): void {
+  send(text: string, { reply_to, channel, thread }: Partial<Unsent> = {}): void {
     this.takeOver();
     const [key, number] = [Client.freshKey(), (this.saved.allUnsent.at(-1)?.number ?? 0) + 1];
-    const unsent = { ...this.place, key, text, reply_to, number, typedAt: Date.now() };
+    const said = { text, reply_to, channel, thread };
+    const unsent = { ...this.place, ...said, key, number, typedAt: Date.now() };
     void this.pursue(unsent, this.saved.setUnsent(key, unsent), false);
   }
 
   /** As a new message. */
   sendAgain({ unsent }: Outgoing): void {
-    this.send(unsent.text, unsent.reply_to);
+    this.send(unsent.text, unsent);
     this.discard(unsent.key);
   }
 

@@ -1,6 +1,7 @@
 // Sends and fetches the files of rooms, a few pieces at a time.
 
 import { Client } from "./client.ts";
+import type { Label } from "./community.ts";
 import { isTemporary, leavesDoubt, LedgerpostError, unconfirmed } from "./error.ts";
 import { toBase64 } from "./http.ts";
 import { pause } from "./link.ts";
@@ -22,7 +23,7 @@ export interface Transfer {
   signal?: AbortSignal;
 }
 
-export interface FileOptions extends Transfer {
+export interface FileOptions extends Transfer, Label {
   name: string;
   text?: string;
   replyTo?: string;
@@ -46,7 +47,10 @@ export async function uploadFile(
   file: Blob,
   options: FileOptions,
 ): Promise<() => Promise<RoomMessage>> {
-  const [{ name, text, replyTo: reply_to, signal }, { size }] = [options, file];
+  const [{ name, text, replyTo: reply_to, channel, thread, via, signal }, { size }] = [
+    options,
+    file,
+  ];
   const upload = async (part: Blob) => {
     const data = toBase64(new Uint8Array(await part.arrayBuffer()));
     return (await insist(() => rooms.call("upload", { room, name, size, data }), signal)).piece;
@@ -58,7 +62,7 @@ export async function uploadFile(
   const preview = options.preview && (await upload(options.preview));
   const key = Client.freshKey();
   let mayBeStored = false;
-  const message = { room, name, pieces, preview, text, key, reply_to };
+  const message = { room, name, pieces, preview, text, key, reply_to, channel, thread, via };
   const send = () =>
     rooms.call("send_file", message).catch((error: unknown) => {
       mayBeStored ||= error instanceof LedgerpostError && leavesDoubt(error);

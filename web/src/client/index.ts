@@ -1,5 +1,6 @@
 export { Admin } from "./admin.ts";
 export { Client, type ClientOptions, type Update } from "./client.ts";
+export * from "./community.ts";
 export { LedgerpostError, type ErrorCode } from "./error.ts";
 export type { CallOptions, Tried } from "./failover.ts";
 export { fetchFile, sendFile, type FileOptions, type Transfer } from "./files.ts";

@@ -1,5 +1,6 @@
 // Accounts and rooms, as docs/rooms.md describes them.
 
+import type { Community, CommunityCalls, Fold, Label } from "./community.ts";
 import { hasCode, unconfirmed, wasUnsent } from "./error.ts";
 import { Failover, type CallOptions } from "./failover.ts";
 import { Link, type OnTrouble } from "./link.ts";
@@ -35,6 +36,8 @@ export interface Room extends Unread {
   /** Why the network brings nothing new for now. */
   held_up: string | null;
   notify: Level;
+  /** A node of 0.4.0 has none, and gives none of the fields that go with them. */
+  community?: Community | null;
 }
 
 export interface RoomMessage {
@@ -55,6 +58,14 @@ export interface RoomMessage {
   mentions_me: boolean;
   reply_to: Quote | null;
   reactions: Reaction[];
+  channel?: string;
+  /** The root of the thread that it is in. */
+  thread?: Quote | null;
+  /** How many messages its own thread has. */
+  replies?: number;
+  /** A name that the sender gave. Show it beside `name`, and never in its place. */
+  via?: string | null;
+  folded?: Fold | null;
 }
 
 /** The start of a message. It has only its id if that message is not shown. */
@@ -83,6 +94,8 @@ export interface Reacted {
 
 export interface RoomQuery {
   room: string;
+  channel?: string;
+  thread?: string;
   before?: number;
   after?: number;
   around?: string;
@@ -100,6 +113,7 @@ export interface RoomPage {
 export interface Search {
   text?: string;
   room?: string;
+  channel?: string;
   from?: string;
   mentions?: boolean;
   before?: number;
@@ -130,6 +144,9 @@ export interface Person {
   mention: string | null;
   /** `null` for one who is banned. */
   role: Role | null;
+  /** For a moderator's approval. */
+  waiting?: boolean;
+  timed_out_until?: string | null;
 }
 
 export interface Device {
@@ -173,7 +190,7 @@ export interface Updates {
   edited: RoomMessage[];
   reactions: Reacted[];
   deleted: { room: string; id: string }[];
-  unread: In<Unread>[];
+  unread: In<Unread & { channels?: (Unread & { id: string })[] }>[];
   rooms: string[];
   me: boolean;
   rebuilt: boolean;
@@ -188,7 +205,7 @@ type In<Fields = unknown> = { room: string } & Fields;
 type To<Fields = unknown> = In<{ who: string } & Fields>;
 
 /** Each call's fields, and its answer. */
-export interface Calls {
+export interface Calls extends CommunityCalls {
   me: [None, Me];
   rename: [{ name: string }, None];
   create: [{ name: string; kind?: RoomKind; description?: string }, In];
@@ -197,17 +214,19 @@ export interface Calls {
   decline: [{ invitation: string }, None];
   direct: [{ who: string }, In];
   leave: [In, None];
-  send: [In<{ text: string; key?: string; reply_to?: string }>, RoomMessage];
+  send: [In<{ text: string; key?: string; reply_to?: string } & Label>, RoomMessage];
   upload: [In<{ size: number; data: string; name?: string }>, { piece: string }];
   send_file: [
-    In<{
-      name: string;
-      pieces: string[];
-      preview?: string;
-      text?: string;
-      key?: string;
-      reply_to?: string;
-    }>,
+    In<
+      {
+        name: string;
+        pieces: string[];
+        preview?: string;
+        text?: string;
+        key?: string;
+        reply_to?: string;
+      } & Label
+    >,
     RoomMessage,
   ];
   download: [In<{ message: string; piece: number }>, { data: string }];
@@ -217,10 +236,13 @@ export interface Calls {
   unreact: [In<{ message: string; emoji: string }>, RoomMessage];
   typing: [In, None];
   messages: [RoomQuery, RoomPage];
-  mark_read: [In<{ message?: string }>, Unread];
+  mark_read: [In<{ message?: string; channel?: string }>, Unread];
   search: [Search, Found];
   updates: [{ after?: number; resume?: number; wait?: boolean }, Updates];
-  members: [In<{ after?: string }>, { members: Person[]; links: number; next: string | null }];
+  members: [
+    In<{ after?: string; text?: string; waiting?: boolean; limit?: number }>,
+    { members: Person[]; links: number; next: string | null },
+  ];
   describe: [In<{ name?: string; description?: string; open?: boolean }>, None];
   invite: [To, None];
   link: [In, { link: string }];
@@ -232,7 +254,7 @@ export interface Calls {
   purge: [To, None];
   ignore: [{ who: string }, None];
   unignore: [{ who: string }, None];
-  notify: [In<{ level: Level }>, None];
+  notify: [In<{ level: Level; channel?: string }>, None];
   add_webhook: [{ url: string }, { id: string; secret: string }];
   push_key: [None, { key: string }];
   add_push: [{ endpoint: string; p256dh: string; auth: string; site?: string }, { id: string }];
@@ -246,7 +268,10 @@ export interface Calls {
   revoke_device: [{ name: string }, None];
   export: [None, { account: string }];
   import: [{ account: string }, { warning?: string }];
-  sign_up_link: [{ uses?: number; expires_in?: string }, { code: string; expires_at: string }];
+  sign_up_link: [
+    { uses?: number; expires_in?: string; join?: string },
+    { code: string; link: string; expires_at: string },
+  ];
   close_sign_ups: [None, None];
   recover: [{ user: string }, { accounts: string[] }];
 }
@@ -262,6 +287,7 @@ const HARMLESS: (keyof Calls)[] = [
   "search",
   "updates",
   "members",
+  "reports",
   "push_key",
   "subscriptions",
   "devices",

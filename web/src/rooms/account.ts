@@ -2,13 +2,22 @@
 
 import { mayPass } from "../chat/history.ts";
 import type { Saved } from "../chat/saved.ts";
+import { GENERAL, type RoomChannel } from "../client/community.ts";
 import type { Endpoint } from "../client/index.ts";
 import { pause } from "../client/link.ts";
-import { Rooms, type Me, type Room, type RoomMessage, type Updates } from "../client/rooms.ts";
+import {
+  Rooms,
+  type Me,
+  type Room,
+  type RoomMessage,
+  type Unread,
+  type Updates,
+} from "../client/rooms.ts";
 import { isInSight } from "../page/sight.ts";
 import { noteNames } from "./names.ts";
 import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
+import { channelOf, isSamePlace, keyOf, type Place } from "./place.ts";
 import { Reading } from "./reading.ts";
 import { Timeline } from "./timeline.ts";
 import { Uploads } from "./uploads.ts";
@@ -16,11 +25,16 @@ import { Uploads } from "./uploads.ts";
 const MESSAGE_LINK = /(?:^|[#&]message=)([0-9a-f]{32})\.([0-9a-f]{32})$/;
 /** The timelines of so many rooms that were open are kept, to show while the node is away. */
 const MAX_EARLIER = 20;
+/** A thread's messages are read in its channel. */
+const NOTHING_UNREAD: Unread = { read: Infinity, unread: 0, mentions: 0 };
+
+/** Where in a room to open it. */
+type Goal = Omit<Place, "room"> & { message?: string };
 
 export class Account {
   /** Unset until the node has answered. */
   me?: Me;
-  /** The room on the screen, unless a channel is, and its messages. */
+  /** The room on the screen, unless a topic is, and its messages. */
   current?: Room;
   timeline?: Timeline;
   reading = new Reading(this);
@@ -29,6 +43,8 @@ export class Account {
   /** The message there that a link has led to. */
   linked?: string;
   isLinkDead = false;
+  /** The folded messages there that the reader has asked to see. */
+  readonly unfolded = new Set<string>();
   /** The key of the row to scroll to, until that is done. */
   wanted?: string;
   /** Why it may be out of date. */
@@ -42,6 +58,8 @@ export class Account {
   private earlier: Timeline[] = [];
   private readonly watchers = new Set<{ message: RoomMessage; onGone: () => void }>();
   private rooms?: Promise<Rooms>;
+  /** Updates up to this cursor may be from before the open room's rules last changed. */
+  private ruledAt = -Infinity;
 
   constructor(
     private readonly endpoint: Endpoint,
@@ -57,18 +75,35 @@ export class Account {
     return this.uploads.isBusy || !!this.me?.rooms.some(isOwed);
   }
 
-  /** The message in the open room that is being answered. */
+  /** The open one, in a community. */
+  get channel(): RoomChannel | undefined {
+    return this.current && channelOf(this.current, this.timeline?.place.channel);
+  }
+
+  /** Of the open place. */
+  get counts(): Unread {
+    return this.countsOf(this.timeline?.place);
+  }
+
+  private countsOf(place?: Place): Unread {
+    const room = this.current;
+    if (!room || !place || place.thread) return NOTHING_UNREAD;
+    return channelOf(room, place.channel) ?? room;
+  }
+
+  /** The message in the open place that is being answered. */
   get replyTo(): string | undefined {
-    return this.current && this.saved.replyIn(this.current.id);
+    return this.timeline && this.saved.replyIn(keyOf(this.timeline.place));
   }
 
   set replyTo(message: string | undefined) {
-    if (this.current) this.saved.setReplyIn(this.current.id, message);
+    if (this.timeline) this.saved.setReplyIn(keyOf(this.timeline.place), message);
   }
 
   /** Whether a message or a file of ours has failed to get there. */
-  hasProblemIn(room: string): boolean {
-    return this.outboxes.get(room)?.hasProblem || this.uploads.hasProblemIn(room);
+  hasProblemIn(place: Place): boolean {
+    const unsent = this.outboxes.get(place.room)?.shownIn(place) ?? [];
+    return unsent.some(({ problem }) => problem) || this.uploads.hasProblemIn(place);
   }
 
   readonly call: Rooms["call"] = async (type, fields, options) => {
@@ -96,7 +131,13 @@ export class Account {
 
   mayWrite(room: Room): boolean {
     const hasRole = room.kind === "announcements" ? moderates(room) : !!room.role;
-    return hasRole && !this.me?.device?.read_only;
+    return hasRole && !room.community?.waiting && !this.me?.device?.read_only;
+  }
+
+  /** Whether the open channel, if any, takes the account's messages. */
+  mayPost(room: Room): boolean {
+    const { closed, announcements } = this.channel ?? {};
+    return this.mayWrite(room) && !closed && (!announcements || moderates(room));
   }
 
   /** Calls `onGone` if the message is deleted, or may no longer be shown, before `until`. */
@@ -110,42 +151,66 @@ export class Account {
     for (const { message, onGone } of this.watchers) if (isGone(message)) onGone();
   }
 
-  /** Shows that room at a message, or else at its first unread one. With no id, the open channel. */
-  open(id = "", message?: string): void {
+  /** Shows that room at a message, or else at its first unread one. With no id, the open topic. */
+  open(id = "", { message, ...goal }: Goal = {}): void {
     this.saved.openRoom = id;
     const room = (this.current = this.me?.rooms.find((room) => room.id === id));
-    const isOpen = !!room && this.timeline?.room === id;
-    if (!isOpen) this.newAfter = room?.unread ? room.read : Infinity;
-    if (!isOpen) this.reading = new Reading(this);
-    if (!isOpen && this.timeline) {
-      const left = this.timeline;
-      this.earlier = [left, ...this.earlier.filter((it) => it.room !== left.room)].slice(
-        0,
-        MAX_EARLIER,
-      );
+    const [place, left] = [room && this.placeIn(room, goal), this.timeline];
+    const isOpen = !!place && !!left && isSamePlace(place, left.place);
+    const { unread, read } = this.countsOf(place);
+    if (!isOpen) {
+      [this.newAfter, this.reading] = [unread ? read : Infinity, new Reading(this)];
+      this.unfolded.clear();
+      if (place) this.saved.setChannelIn(id, place.channel);
     }
-    if (!room) {
+    if (!isOpen && left) {
+      const others = this.earlier.filter((it) => !isSamePlace(it.place, left.place));
+      this.earlier = [left, ...others].slice(0, MAX_EARLIER);
+    }
+    if (!place) {
       this.timeline = undefined;
     } else if (message) {
-      const isLoaded = isOpen && this.timeline?.messages.some((it) => it.id === message);
-      if (!isLoaded) this.timeline = new Timeline(this, id, { around: message });
+      const isLoaded = isOpen && left.messages.some((it) => it.id === message);
+      if (!isLoaded) this.timeline = new Timeline(this, place, { around: message });
       [this.wanted, this.linked, this.isLinkDead] = [message, message, false];
+      this.unfolded.add(message);
     } else if (!isOpen) {
       // A token that cannot move the mark would always start at the same place.
-      const hasNew = room.unread > 0 && !this.me?.device?.read_only;
-      this.timeline = new Timeline(this, id, hasNew ? { unread: true } : {});
-      if (this.problem)
-        this.timeline.messages = [...(this.earlier.find((it) => it.room === id)?.messages ?? [])];
+      const hasNew = unread > 0 && !this.me?.device?.read_only;
+      this.timeline = new Timeline(this, place, hasNew ? { unread: true } : {});
+      const kept = this.earlier.find((it) => isSamePlace(it.place, place));
+      if (this.problem) this.timeline.messages = [...(kept?.messages ?? [])];
       [this.wanted, this.linked, this.isLinkDead] = [hasNew ? "new" : undefined, undefined, false];
     }
     this.changed();
   }
 
+  /** Without a goal, a community opens where it is or was open. */
+  private placeIn(room: Room, { channel, thread }: Goal): Place {
+    if (!room.community) return { room: room.id };
+    const open = this.timeline?.place;
+    if (!channel && open?.room === room.id && channelOf(room, open.channel)) return open;
+    const known = channelOf(room, channel ?? this.saved.channelIn(room.id));
+    return { room: room.id, channel: known?.id ?? GENERAL, thread };
+  }
+
+  /** Shows a message of which only the id is known. */
+  openMessage(room: string, message: string): void {
+    const isCommunity = this.me?.rooms.some((it) => it.id === room && it.community);
+    if (!isCommunity || this.timeline?.messages.some(({ id }) => id === message))
+      return this.open(room, { message });
+    // If that fails, the timeline's own read says why.
+    void this.call("messages", { room, around: message, limit: 1 })
+      .then((page) => page.messages.find(({ id }) => id === message)?.channel)
+      .catch(() => undefined)
+      .then((channel) => this.open(room, { channel, message }));
+  }
+
   /** Returns whether it is a link to a message in one of the account's rooms. */
   openLink(link: string): boolean {
-    const [, room, message] = MESSAGE_LINK.exec(link) ?? [];
+    const [, room = "", message = ""] = MESSAGE_LINK.exec(link) ?? [];
     const isOurs = !!this.me?.rooms.some(({ id }) => id === room);
-    if (isOurs) this.open(room, message);
+    if (isOurs) this.openMessage(room, message);
     return isOurs;
   }
 
@@ -191,16 +256,21 @@ export class Account {
     const ignoresOthers = before?.ignored.join() !== me.ignored.join();
     const open = this.saved.openRoom;
     if (ignoresOthers || isIn(open, before) !== isIn(open, me)) this.reload();
+    const rules = (it?: Me) => it?.rooms.find(({ id }) => id === open)?.community?.rules_version;
+    if (before && rules(before) !== rules(me)) {
+      this.ruledAt = me.cursor;
+      this.timeline?.refold();
+    }
     for (const { room } of this.saved.allUnsent) if (room) this.outbox(room);
     this.open(open);
-    this.earlier = this.earlier.filter((it) => !ignoresOthers && isIn(it.room, me));
+    this.earlier = this.earlier.filter((it) => !ignoresOthers && isIn(it.place.room, me));
     this.drop((it) => !isIn(it.room, me) || me.ignored.includes(it.account));
     return me;
   }
 
   /** Loads the open room anew, from its newest message. */
   private reload(): void {
-    this.timeline &&= new Timeline(this, this.timeline.room);
+    this.timeline &&= new Timeline(this, this.timeline.place);
     [this.wanted, this.reading] = [undefined, new Reading(this)];
     this.changed();
   }
@@ -224,7 +294,7 @@ export class Account {
         after = updates.rebuilt ? this.me?.cursor : updates.cursor;
         [failures, this.problem] = [0, undefined];
       } catch (error) {
-        this.problem = error;
+        [this.problem, this.ruledAt] = [error, -Infinity];
         this.changed();
         await pause(failures++);
       }
@@ -236,17 +306,21 @@ export class Account {
       if (message.account === this.me?.account) this.outboxes.get(message.room)?.onEcho(message);
     }
     for (const { room, id } of updates.deleted) this.outboxes.get(room)?.onDeleted(id);
-    for (const { room, ...counts } of updates.unread) {
-      Object.assign(this.me?.rooms.find(({ id }) => id === room) ?? {}, counts);
+    for (const { room: id, channels = [], ...counts } of updates.unread) {
+      const room = this.me?.rooms.find((it) => it.id === id);
+      if (!room) continue;
+      Object.assign(room, counts);
+      for (const it of channels) Object.assign(channelOf(room, it.id) ?? {}, it);
     }
     // What comes while the reader is elsewhere in the room, or cannot see it, is new to them.
-    const { current, timeline } = this;
-    if (current?.unread && timeline && !(timeline.isAtEnd && isInSight())) {
+    const { counts, timeline } = this;
+    if (counts.unread && timeline && !(timeline.isAtEnd && isInSight())) {
       const stays = timeline.isAtEnd && !this.me?.device?.read_only;
-      if (stays || this.newAfter === Infinity) this.newAfter = current.read;
+      if (stays || this.newAfter === Infinity) this.newAfter = counts.read;
       if (stays) [this.wanted, timeline.isAtEnd] = ["new", false];
     }
     timeline?.take(updates);
+    if (updates.messages.length > 0 && updates.cursor <= this.ruledAt) timeline?.refold();
     this.earlier.forEach((it) => it.take(updates));
     this.drop((message) => updates.deleted.some(({ id }) => id === message.id));
     this.onUpdates?.(updates);

@@ -27,6 +27,14 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
     account.replyTo = message.id;
     account.changed();
   };
+  const thread = () => {
+    dialog.close();
+    account.open(room.id, { channel: message.channel, thread: message.thread?.id ?? message.id });
+  };
+  const report = async () => {
+    await account.call("report", target);
+    dialog.show(h("p", { role: "status" }, "The moderators have your report."));
+  };
   const edit = () => {
     const text = h(
       "textarea",
@@ -61,10 +69,12 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
     h(
       "div",
       "actions",
-      mayWrite && button("Reply", reply),
+      account.mayPost(room) && button("Reply", reply),
+      room.community && !account.timeline?.place.thread && button("Thread", thread),
       mayWrite && isMine && message.text !== null && button("Edit", edit),
       button("Link", link),
       mayDelete && button("Delete", remove),
+      room.community && !mayDelete && mayWrite && dialog.button("Report", report),
     ),
     mayWrite &&
       dialog.form(

@@ -1,19 +1,36 @@
 // Where a message to a room is typed, with what it answers and whom it might mention.
 
+import { dateAndTime } from "../chat/rows.ts";
 import { sendButton } from "../chat/topic-pane.ts";
+import type { RoomChannel } from "../client/community.ts";
 import type { Person, Room } from "../client/rooms.ts";
 import { button, checkLength, h, render, submitted } from "../page/dom.ts";
 import { icon } from "../page/icons.ts";
 import type { Account } from "./account.ts";
-import { idIfAlike } from "./names.ts";
-import { allPeople } from "./people.ts";
+import { idIfAlike, noteNames } from "./names.ts";
+import { allPeople, moderates } from "./people.ts";
+import { keyOf, type Place } from "./place.ts";
 import { quote } from "./rows.ts";
 import { titleOf } from "./settings.ts";
 
 const MAX_TEXT = 60_000;
 const MAX_SUGGESTED = 4;
+const MAX_FOUND = 100;
 /** A mention that is being typed, before the caret. */
 const BEGUN = /(?<![a-z0-9/])@[\p{XID_Continue}]*$/iu;
+const EVERYBODY: Person = { account: "", name: "Everybody here", mention: "@room", role: null };
+
+/** What holds a member back in a community, if anything. */
+function ruleFor(room: Room, channel?: RoomChannel): string | undefined {
+  const { waiting, timed_out_until, slow_mode } = room.community ?? {};
+  const until = new Date(timed_out_until ?? 0);
+  if (channel?.closed) return "This channel is closed.";
+  if (moderates(room)) return;
+  if (waiting) return "You can read along, and write once a moderator has approved you.";
+  if (channel?.announcements) return "Only moderators write in this channel.";
+  if (+until > Date.now()) return `You are timed out until ${dateAndTime.format(until)}.`;
+  if (slow_mode) return `Slow mode: one message in ${slow_mode} s.`;
+}
 
 export class Composer {
   private readonly above = h("div", "above");
@@ -25,9 +42,10 @@ export class Composer {
     oninput: () => this.type(),
   });
   private readonly picker = h("input", { type: "file", multiple: true, hidden: true });
-  readonly element = h(
+  private readonly rule = h("p", "rule muted");
+  private readonly writing = h(
     "div",
-    "writing",
+    {},
     this.above,
     h(
       "form",
@@ -42,7 +60,9 @@ export class Composer {
       sendButton(),
     ),
   );
+  readonly element = h("div", {}, this.rule, this.writing);
   private room?: Room;
+  private place?: Place;
   private replyTo?: string;
   /** The room's members, while a mention is being typed. */
   private people?: Person[];
@@ -59,23 +79,25 @@ export class Composer {
   }
 
   attach(files?: FileList | null): void {
-    const { account, room } = this;
-    if (!room || !files?.length || !account.mayWrite(room)) return;
-    for (const file of files) account.uploads.add(room.id, file, account.replyTo);
+    const { account, room, place } = this;
+    if (!room || !place || !files?.length || !account.mayPost(room)) return;
+    for (const file of files) account.uploads.add(place, file, account.replyTo);
     // A draft is still a reply.
     if (!this.input.value.trim()) this.stopReplying();
     account.toNewest();
   }
 
-  show(room: Room): void {
+  show(room: Room, place: Place): void {
     const { account, input } = this;
-    this.element.hidden = !account.mayWrite(room);
-    const isOpening = this.room?.id !== room.id;
-    if (isOpening) [input.value, this.people] = [account.saved.draftIn(room.id), undefined];
+    this.writing.hidden = !account.mayPost(room);
+    render(this.rule, room.role && ruleFor(room, account.channel));
+    const isOpening = !this.place || keyOf(this.place) !== keyOf(place);
+    if (isOpening) [input.value, this.people] = [account.saved.draftIn(keyOf(place)), undefined];
     const wantsFocus = isOpening || (account.replyTo && account.replyTo !== this.replyTo);
     if (wantsFocus && !document.querySelector("dialog[open]")) input.focus();
-    [this.room, this.replyTo] = [room, account.replyTo];
-    input.placeholder = `Message ${titleOf(room)}`;
+    [this.room, this.place, this.replyTo] = [room, place, account.replyTo];
+    const name = account.channel ? `#${account.channel.name}` : titleOf(room);
+    input.placeholder = place.thread ? "Reply in the thread" : `Message ${name}`;
 
     const parent = account.timeline?.messages.find(({ id }) => id === account.replyTo);
     const cancel = button("Cancel", () => this.stopReplying(), { class: "quiet" });
@@ -99,7 +121,7 @@ export class Composer {
   }
 
   hide(): void {
-    this.room = undefined;
+    [this.room, this.place] = [undefined, undefined];
   }
 
   private get begun(): string | undefined {
@@ -116,7 +138,9 @@ export class Composer {
     const begun = this.begun?.toLowerCase();
     const fits = ({ mention, account }: Person) =>
       !!begun && mention?.toLowerCase().startsWith(begun) && account !== this.account.me?.account;
-    return this.people?.filter(fits).slice(0, MAX_SUGGESTED) ?? [];
+    const { room } = this;
+    const everybody = room?.community && moderates(room) ? [EVERYBODY] : [];
+    return [...(this.people ?? []), ...everybody].filter(fits).slice(0, MAX_SUGGESTED);
   }
 
   private complete({ mention }: Person): void {
@@ -127,13 +151,23 @@ export class Composer {
   }
 
   private type(): void {
-    const { account, room, input } = this;
-    if (!room) return;
-    account.saved.setDraftIn(room.id, input.value);
+    const { account, room, place, input } = this;
+    if (!room || !place) return;
+    account.saved.setDraftIn(keyOf(place), input.value);
     if (input.value && room.kind === "private") account.outbox(room.id).type();
-    if (this.people || this.begun) account.changed();
+    if (this.people || this.begun || this.above.hasChildNodes()) account.changed();
     if (!this.begun) this.people = undefined;
+    else if (room.community) void this.findPeople(room.id, this.begun);
     else if (!this.people) void this.loadPeople(room.id);
+  }
+
+  /** A community has too many to load them all. A mention joins a name's words, so only its first is sought. */
+  private async findPeople(room: string, begun: string): Promise<void> {
+    const query = { room, text: begun.slice(1).split("_")[0] || undefined, limit: MAX_FOUND };
+    const found = await this.account.call("members", query).catch(() => undefined);
+    if (!found || this.room?.id !== room || this.begun !== begun) return;
+    noteNames((this.people = found.members));
+    this.account.changed();
   }
 
   private async loadPeople(room: string): Promise<void> {
@@ -163,7 +197,7 @@ export class Composer {
     const { account, room, input } = this;
     if (!room || !checkLength(input, MAX_TEXT)) return;
     if (input.value.trim()) {
-      account.outbox(room.id).send(input.value, account.replyTo);
+      account.outbox(room.id).send(input.value, { ...this.place, reply_to: account.replyTo });
       this.stopReplying();
       account.toNewest();
     }

@@ -1,5 +1,6 @@
 // The dialog for notifications on this device and by webhooks, and a room's level.
 
+import type { RoomChannel } from "../client/community.ts";
 import type { Level, NotificationSubscription, Room } from "../client/rooms.ts";
 import { check, checkbox, copyable, field, select, type Dialog } from "../page/dialog.ts";
 import { h, type Child } from "../page/dom.ts";
@@ -18,16 +19,21 @@ const NO_PUSH =
   "This browser gets no notifications here. It needs HTTPS, and an iPhone needs this page on its home screen.";
 const NOT_ALLOWED = "this browser does not allow notifications; change that in its site settings";
 
-export function levelField(dialog: Dialog, { call }: Account, room: Room): Element {
+export function levelField(
+  dialog: Dialog,
+  { call }: Account,
+  room: Room,
+  channel?: RoomChannel,
+): Element {
   const choice = select(LEVELS);
-  let saved: string = (choice.value = room.notify);
+  let saved: string = (choice.value = (channel ?? room).notify);
   const save = async () => {
     const level = choice.value as Level;
-    await call("notify", { room: room.id, level });
+    await call("notify", { room: room.id, channel: channel?.id, level });
     saved = level;
   };
   choice.onchange = () => dialog.run(save).then(() => (choice.value = saved));
-  return field("Notify me of", choice);
+  return field(channel ? `In #${channel.name}, notify me of` : "Notify me of", choice);
 }
 
 /** The account's subscriptions, and this browser's among them. */

@@ -6,6 +6,7 @@ import type { Tried } from "../client/failover.ts";
 import { pause } from "../client/link.ts";
 import type { RoomMessage } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
+import { keyOf, type Place } from "./place.ts";
 
 /** A private room's read lasts for 5 s, and the node repeats it after half of that. */
 const TYPING_MS = 1000;
@@ -37,12 +38,14 @@ export class Outbox extends Sender {
     this.takeOver();
   }
 
-  /** Those that the room's messages do not show yet. */
-  get shown(): Outgoing[] {
+  /** Those that the messages there do not show yet. */
+  shownIn(place: Place): Outgoing[] {
     // An echo is no receipt, so a try that fails after it shows the message again.
     const echoed = this.sending?.isEchoFresh && this.sending.outgoing;
     const waiting = this.outgoing.filter((it) => it !== echoed);
-    return [...this.stored.values(), ...waiting];
+    const isHere = ({ unsent }: Outgoing) =>
+      keyOf({ ...unsent, thread: place.thread && unsent.thread }) === keyOf(place);
+    return [...this.stored.values(), ...waiting].filter(isHere);
   }
 
   /** Lets the node start the read that a private send would wait for. */
@@ -75,7 +78,7 @@ export class Outbox extends Sender {
     for (let failures = 0; ; await pause(failures++)) {
       const [current, name] = [this.current(outgoing), account.me?.name ?? ""];
       if (!current || outgoing.stop.signal.aborted) return;
-      const { text, key, reply_to, verdict } = current;
+      const { text, key, reply_to, channel, thread, verdict } = current;
       const triedAs = current.triedAs ?? (outgoing.isLeft ? name : undefined);
       const wasTried = triedAs !== undefined;
       try {
@@ -87,7 +90,8 @@ export class Outbox extends Sender {
           tried: current.tried ?? (outgoing.isLeft ? ELSEWHERE : undefined),
           onTry,
         };
-        const message = await account.call("send", { room, text, key, reply_to }, options);
+        const fields = { room, text, key, reply_to, channel, thread };
+        const message = await account.call("send", fields, options);
         const { echo, deleted } = this.sending;
         const isShown =
           echo === message.id || account.timeline?.messages.some(({ id }) => id === message.id);

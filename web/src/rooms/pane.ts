@@ -2,13 +2,16 @@
 
 import { hasCode } from "../client/error.ts";
 import type { Room } from "../client/rooms.ts";
-import { button, h, render } from "../page/dom.ts";
+import { button, h, render, type Child } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
-import { icon } from "../page/icons.ts";
+import { icon, type Icon } from "../page/icons.ts";
 import { idsInSight } from "../page/sight.ts";
 import type { Account } from "./account.ts";
 import { Composer } from "./composer.ts";
 import { emblem, unreadText } from "./list.ts";
+import { showRules } from "./moderation.ts";
+import { moderates } from "./people.ts";
+import type { Place } from "./place.ts";
 import { renderRows } from "./rows.ts";
 import { showRoom, titleOf } from "./settings.ts";
 import type { Timeline } from "./timeline.ts";
@@ -21,6 +24,9 @@ const ABSENT =
   "They have not accepted your request, or have left. They get your messages only if they accept.";
 
 const topOf = (element?: Element) => element?.getBoundingClientRect().top ?? 0;
+
+const tool = (picture: Icon, label: string, action: () => void) =>
+  button(icon(picture), action, { class: "quiet tool", "aria-label": label, title: label });
 
 export class RoomPane {
   private readonly header = h("header", "bar");
@@ -68,20 +74,8 @@ export class RoomPane {
     const hasScrolled = this.timeline === timeline && scroller.scrollTop !== this.top;
     if (hasScrolled && !account.wanted) timeline.isAtEnd = this.isAtEnd(timeline);
     this.timeline = timeline;
-    this.composer.show(room);
-    render(
-      this.header,
-      menu,
-      emblem(room),
-      h("h1", {}, h("bdi", "room-name", titleOf(room))),
-      h("bdi", "about muted", room.description),
-      button(icon("more"), () => showRoom(account, room), {
-        class: "quiet tool",
-        "aria-label": "Room",
-        title: "Members, invitations and settings",
-        "aria-haspopup": "dialog",
-      }),
-    );
+    this.composer.show(room, timeline.place);
+    render(this.header, menu, this.title(room, timeline.place), this.tools(room));
     const notices = [this.noticeFor(room, timeline), room.peer_absent && ABSENT];
     render(
       this.notice,
@@ -89,14 +83,37 @@ export class RoomPane {
     );
     this.showMessages(room, timeline);
     if (!room.role) return;
-    this.markRead(room, timeline);
-    const unread = room.unread > 0 && `${unreadText(room.unread)} new`;
+    this.markRead(timeline);
+    const unread = account.counts.unread > 0 && `${unreadText(account.counts.unread)} new`;
     this.jump.hidden =
       (timeline.isAtEnd && !(unread && account.reading.hasUnseen)) ||
       timeline.messages.length === 0;
     render(this.jump, unread || "Newest", timeline.isAtEnd ? " ↑" : " ↓");
     if (!timeline.isSettled || this.top < LOOK_AHEAD_PX) void timeline.load("older");
     if (this.below < LOOK_AHEAD_PX) void timeline.load("newer");
+  }
+
+  private title(room: Room, { channel, thread }: Place): Child {
+    const { account } = this;
+    const heading = (text: string, about: string) => [
+      h("h1", {}, h("bdi", "room-name", text)),
+      h("bdi", "about muted", about),
+    ];
+    const name = account.channel?.name;
+    if (!name) return [emblem(room), heading(titleOf(room), room.description)];
+    const about = [titleOf(room), room.description].filter(Boolean).join(" · ");
+    if (!thread) return [icon("hash"), heading(name, about)];
+    const back = () => account.open(room.id, { channel });
+    return [tool("back", `Back to #${name}`, back), heading("Thread", `#${name} · ${about}`)];
+  }
+
+  private tools(room: Room): Child {
+    const { account } = this;
+    const mayModerate = room.community && moderates(room) && !account.me?.device?.read_only;
+    return [
+      mayModerate && tool("shield", "Moderate", () => showRules(account, room)),
+      tool("more", "Room", () => showRoom(account, room)),
+    ];
   }
 
   private leap(): void {
@@ -150,11 +167,13 @@ export class RoomPane {
     }
   }
 
-  private markRead(room: Room, timeline: Timeline): void {
+  private markRead(timeline: Timeline): void {
     const { account, scroller } = this;
-    if (room.unread === 0) account.reading.skips = false;
-    if (room.unread === 0 || account.me?.device?.read_only || timeline.older === undefined) return;
+    const { counts } = account;
+    if (counts.unread === 0) account.reading.skips = false;
+    if (counts.unread === 0 || account.me?.device?.read_only || timeline.older === undefined)
+      return;
     const ids = idsInSight(scroller);
-    if (ids.length > 0) account.reading.see(ids, room, timeline);
+    if (ids.length > 0) account.reading.see(ids, counts, timeline);
   }
 }

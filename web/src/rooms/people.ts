@@ -2,35 +2,50 @@
 
 import { avatar } from "../chat/rows.ts";
 import type { Person, Role, Room } from "../client/rooms.ts";
-import { check, checkbox, copyable, Dialog, field } from "../page/dialog.ts";
+import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog.ts";
 import { button, h, render } from "../page/dom.ts";
 import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { idIfAlike, noteNames } from "./names.ts";
+import { signUps } from "./profile.ts";
 
 const ROLES: Role[] = ["member", "moderator", "owner"];
+
+const TIMEOUTS: [string, string][] = [
+  ["10m", "Ten minutes"],
+  ["1h", "An hour"],
+  ["1d", "A day"],
+  ["7d", "A week"],
+];
+
+/** `role` is unset for somebody who is known only by a message. */
+type Somebody = Pick<Person, "account" | "name"> & Partial<Person>;
 
 export const moderates = ({ role }: Room) => role === "owner" || role === "moderator";
 
 export const idInput = () =>
   h("input", { required: true, autofocus: true, autocapitalize: "none" });
 
+/** It leads from `dialog` to that person. */
+export function personButton(dialog: Dialog, account: Account, room: Room, person: Person) {
+  const isFounder = person.account === room.community?.founder;
+  const name = person.name ?? (isFounder ? "The founder's key" : "Not joined");
+  const state = person.waiting ? "waiting" : person.timed_out_until && "timed out";
+  const label = [
+    avatar(name, person.account),
+    h("bdi", "sender", name),
+    idIfAlike(person),
+    h("span", "muted", person.role ? (state ?? person.role) : "banned"),
+  ];
+  return button(label, () => {
+    dialog.close();
+    showPerson(account, room, person);
+  });
+}
+
 export function showMembers(account: Account, room: Room): void {
   const dialog = new Dialog("Members");
-  const row = (person: Person) => {
-    const name = h("bdi", "sender", person.name ?? "Not joined");
-    const label = [
-      avatar(person.name ?? "?", person.account),
-      name,
-      idIfAlike(person),
-      h("span", "muted", person.role ?? "banned"),
-    ];
-    const open = () => {
-      dialog.close();
-      showPerson(account, room, person);
-    };
-    return h("li", {}, button(label, open));
-  };
+  const row = (person: Person) => h("li", {}, personButton(dialog, account, room, person));
   void dialog.run(async () => {
     const people = await allPeople(account, room.id);
     people.sort((a, b) => (a.name ?? "").localeCompare(b.name ?? ""));
@@ -44,18 +59,20 @@ export async function allPeople(account: Account, room: string, after?: string):
   return next ? members.concat(await allPeople(account, room, next)) : members;
 }
 
-/** `role` is unset for somebody who is known only by a message. */
-export function showPerson(
-  account: Account,
-  room: Room,
-  { account: who, name, role }: Pick<Person, "account" | "name"> & Partial<Person>,
-): void {
-  const dialog = new Dialog(name ?? "Not joined");
-  offerActions(dialog, account, room, who, role);
-  if (role !== undefined || !moderates(room)) return;
-  const isBanned = (it: Person) => it.account === who && it.role === null;
-  allPeople(account, room.id).then(
-    (people) => people.some(isBanned) && offerActions(dialog, account, room, who, null),
+export function showPerson(account: Account, room: Room, person: Somebody): void {
+  const dialog = new Dialog(person.name ?? "Not joined");
+  offerActions(dialog, account, room, person);
+  if (person.role !== undefined || !moderates(room)) return;
+  const everybody = room.community
+    ? account.call("members", { room: room.id, text: person.account }).then((it) => it.members)
+    : allPeople(account, room.id);
+  everybody.then(
+    (people) => {
+      const found = people.find((it) => it.account === person.account);
+      // Only what would differ is drawn again, since the moderator may have ticked a box.
+      if (found && (found.role === null || found.waiting || found.timed_out_until))
+        offerActions(dialog, account, room, found);
+    },
     () => undefined,
   );
 }
@@ -64,8 +81,7 @@ function offerActions(
   dialog: Dialog,
   account: Account,
   room: Room,
-  who: string,
-  role?: Role | null,
+  { account: who, role, waiting, timed_out_until }: Somebody,
 ): void {
   const { call, me } = account;
   const [target, isMe] = [{ room: room.id, who }, who === me?.account];
@@ -77,6 +93,9 @@ function offerActions(
     call("remove", { ...target, ban: ban.checked, purge: purge.checked, undo: undo.checked });
   const purgeAll = async () => confirm("Delete all their messages here?") && call("purge", target);
   const roles = room.role === "owner" && role !== null ? ROLES.filter((it) => it !== role) : [];
+  const duration = select(TIMEOUTS);
+  const timeOut = (duration: string) => call("time_out", { ...target, duration });
+  const mayTimeOut = room.community && moderates(room) && !isMe && role !== null;
   dialog.show(
     copyable("Account id", who),
     h(
@@ -92,7 +111,17 @@ function offerActions(
       roles.map((role) => act(`Make ${role}`, () => call("set_role", { ...target, role }))),
       (isMe || moderates(room)) && act("Delete all messages", purgeAll),
       moderates(room) && role === null && act("Unban", () => call("unban", target)),
+      moderates(room) &&
+        waiting &&
+        act("Approve", () => call("approve", { ...target, who: [who] })),
+      mayTimeOut && timed_out_until && act("End the timeout", () => timeOut("0s")),
     ),
+    mayTimeOut &&
+      dialog.form(
+        "Time out",
+        closing(() => timeOut(duration.value)),
+        field("For", duration),
+      ),
     moderates(room) &&
       !isMe &&
       role !== null &&
@@ -109,7 +138,7 @@ function offerActions(
   );
 }
 
-export function showInvite({ call }: Account, { id: room, kind }: Room): void {
+export function showInvite({ call, me }: Account, { id: room, kind }: Room): void {
   const dialog = new Dialog("Invite people");
   const [who, undo, result] = [idInput(), checkbox(), h("div", { role: "status" })];
   const invite = async () => {
@@ -125,6 +154,7 @@ export function showInvite({ call }: Account, { id: room, kind }: Room): void {
       h("small", "muted", hint),
     );
   };
+  const withSignUp = async () => signUps(dialog, call, (await call("link", { room })).link);
   const close = async () => {
     await call("close_links", { room, undo: undo.checked });
     render(result, "The links are closed.");
@@ -132,6 +162,7 @@ export function showInvite({ call }: Account, { id: room, kind }: Room): void {
   dialog.show(
     dialog.form("Invite", invite, field("Account id", who)),
     dialog.button("Make a link", makeLink),
+    me?.is_admin && dialog.button("Make a link that also signs people up", withSignUp),
     result,
     kind === "private" &&
       dialog.form("Close all links", close, check("Put out all who came by them", undo)),

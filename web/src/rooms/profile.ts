@@ -37,7 +37,7 @@ export function showProfile(account: Account, me: Me): void {
       "actions",
       dialog.button("Notifications", () => notifications(dialog, account)),
       me.is_admin
-        ? dialog.button("Sign-up links", () => signUps(dialog, account))
+        ? dialog.button("Sign-up links", () => signUps(dialog, account.call))
         : dialog.button("Devices", () => devices(dialog, account, me)),
       dialog.button("Move to another node", () => move(dialog, account)),
     ),
@@ -124,17 +124,19 @@ function move(dialog: Dialog, { call }: Account): void {
   );
 }
 
-function signUps(dialog: Dialog, { call }: Account): void {
+export function signUps(dialog: Dialog, call: Account["call"], roomLink?: string): void {
+  const join = h("input", { autocapitalize: "none", value: roomLink });
   const [uses, life] = [
     h("input", { type: "number", min: 1, value: 1, required: true }),
     select(LIVES),
   ];
   const make = async () => {
-    const { code } = await call("sign_up_link", {
+    const { link } = await call("sign_up_link", {
       uses: uses.valueAsNumber,
       expires_in: life.value,
+      join: join.value.trim() || undefined,
     });
-    dialog.show(copyable("Sign-up link", `${HOME.href}#signup=${code}`));
+    dialog.show(copyable("Sign-up link", HOME.href + link));
   };
   dialog.show(
     dialog.form(
@@ -142,6 +144,7 @@ function signUps(dialog: Dialog, { call }: Account): void {
       make,
       field("How many people may use it", uses),
       field("It lasts", life),
+      field("A room's link, if they are to land there", join),
     ),
     dialog.button("Close all sign-up links", () =>
       call("close_sign_ups", {}).then(() => dialog.close()),

@@ -2,8 +2,9 @@
 // it, have been on the screen, or the reader has skipped them.
 
 import { isTemporary } from "../client/error.ts";
-import type { Room, RoomMessage } from "../client/rooms.ts";
+import type { RoomMessage, Unread } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
+import type { Place } from "./place.ts";
 import type { Timeline } from "./timeline.ts";
 
 /** A read mark moves at most this often. */
@@ -20,15 +21,15 @@ export class Reading {
 
   constructor(private readonly account: Account) {}
 
-  see(ids: string[], room: Room, { messages, older, newer, isAtEnd }: Timeline): void {
+  see(ids: string[], counts: Unread, { messages, older, newer, isAtEnd, place }: Timeline): void {
     ids.forEach((id) => this.seen.add(id));
-    const read = Math.max(room.read, this.readTo?.position ?? 0);
+    const read = Math.max(counts.read, this.readTo?.position ?? 0);
     const others = messages.filter((it) => it.account !== this.account.me?.account);
     const unread = others.filter(({ position }) => position > read);
     const hasFirst =
       older === null ||
       (messages[0]?.position ?? Infinity) <= read ||
-      (newer === null && others.filter((it) => it.position > room.read).length >= room.unread);
+      (newer === null && others.filter((it) => it.position > counts.read).length >= counts.unread);
     const skips = this.skips && isAtEnd;
     let count = skips ? unread.length : 0;
     while (hasFirst && this.seen.delete(unread[count]?.id ?? "")) count++;
@@ -36,17 +37,17 @@ export class Reading {
     this.hasUnseen = count < unread.length || !(hasFirst || skips);
     if (!this.hasUnseen) this.seen.clear();
     this.readTo = (skips ? messages.at(-1) : unread[count - 1]) ?? this.readTo;
-    if (skips || count > 0) void this.mark();
+    if (skips || count > 0) void this.mark(place);
   }
 
   /** Has all devices count the room as read so far, even if the reader goes elsewhere meanwhile. */
-  private async mark(): Promise<void> {
+  private async mark({ room, channel }: Place): Promise<void> {
     if (this.isMarking) return;
     this.isMarking = true;
     for (let marked: RoomMessage | undefined; this.readTo && this.readTo !== marked;) {
       const { readTo } = this;
       const problem = await this.account
-        .call("mark_read", { room: readTo.room, message: readTo.id })
+        .call("mark_read", { room, channel, message: readTo.id })
         .catch((error: unknown) => error);
       if (!isTemporary(problem)) marked = readTo;
       await new Promise((done) => setTimeout(done, MARK_MS));

@@ -1,7 +1,9 @@
 // A room's messages as elements.
 
+import { withoutMarks } from "../chat/markdown.ts";
 import { avatar, clock, day, delayed, RUN_MS, unsentRow } from "../chat/rows.ts";
 import { textOf } from "../chat/text.ts";
+import type { Fold } from "../client/community.ts";
 import type { Quote, Reaction, Room } from "../client/rooms.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
 import { count } from "../page/format.ts";
@@ -15,6 +17,30 @@ import type { Row, Timeline } from "./timeline.ts";
 /** As many characters as the node quotes. */
 const QUOTED = 120;
 
+/** So many folded messages share a line. With more, a flood would never fill the screen, and all of it would load. */
+const FOLDED_TOGETHER = 20;
+
+const FOLDS: Record<Fold, string> = {
+  unapproved: "not approved yet",
+  timeout: "sent in a timeout",
+  slow_mode: "too quick for slow mode",
+  mentions: "too many mentions",
+  announcements: "only moderators write here",
+  closed: "the channel was closed",
+  no_channel: "its channel is unknown",
+};
+
+/** What a row shows that depends on the others. */
+interface Context {
+  continues: boolean;
+  /** The messages in its thread. */
+  replies: number;
+  /** It is in a thread, and stands in that thread's channel. */
+  isAside: boolean;
+  /** It stands below its root, or below another message of its thread. */
+  followsThread: boolean;
+}
+
 /** A row is built once for each form that it takes, since the list is redrawn as it scrolls. */
 const forms = new WeakMap<Element, { message: Row; form: string }>();
 
@@ -24,6 +50,9 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
   const [live, built] = [elements(), new Map<string, { message: Row; form: string }>()];
   const isNew = (it: Row) => it.position > account.newAfter && it.account !== account.me?.account;
   const firstNew = timeline.messages.find(isNew);
+  const isFolded = (it?: Row) => !!it?.folded && !account.unfolded.has(it.id);
+  const groups = foldedGroups(timeline.messages, isFolded);
+  const threads = Map.groupBy(timeline.messages, (it) => it.thread?.id);
   let today = new Date(0);
   const rows = timeline.messages.map((message, at) => {
     const last = timeline.messages[at - 1];
@@ -34,9 +63,28 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
       !(isNewDay || message.late || last?.late || message.reply_to || message === firstNew) &&
       last?.account === message.account &&
       last.name === message.name &&
+      last.via === message.via &&
+      last.thread?.id === message.thread?.id &&
+      !isFolded(last) &&
       Math.abs(+time - +new Date(last.sent_at)) < RUN_MS;
     if (isNewDay) today = time;
-    const form = `${continues} ${message.revision} ${room.role} ${account.linked === message.id} ${isAlike(message)}`;
+    // A thread's messages follow its root, so the page has them all if it has the newest.
+    const loaded = threads.get(message.id)?.length ?? 0;
+    const replies = timeline.newer === null ? loaded : Math.max(loaded, message.replies ?? 0);
+    const isInThread = !!timeline.place.thread;
+    const isAside = !isInThread && !!message.thread;
+    const followsThread = !isFolded(last) && (last?.thread ?? last)?.id === message.thread?.id;
+    const context = { continues, replies: isInThread ? 0 : replies, isAside, followsThread };
+    const group = isFolded(message) && (groups.get(message) ?? []);
+    const [isLinked, ids] = [account.linked === message.id, group && group.map(({ id }) => id)];
+    const form = JSON.stringify([
+      context,
+      ids,
+      message.revision,
+      room.role,
+      isLinked,
+      isAlike(message),
+    ]);
     const element = live.get(message.id);
     const known = element && forms.get(element);
     built.set(message.id, { message, form });
@@ -45,22 +93,26 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
       message === firstNew && h("p", { class: "day new", "data-key": "new" }, "New messages"),
       known?.message === message && known.form === form
         ? element
-        : row(account, room, message, continues),
+        : group
+          ? foldedRow(account, message, group)
+          : row(account, room, message, context),
     ];
   });
   const [{ me }, last] = [account, timeline.messages.at(-1)];
   const isOurRun =
     last &&
-    !last.late &&
+    !(last.late || last.via || last.thread?.id !== timeline.place.thread) &&
     last.account === me?.account &&
     last.name === me.name &&
     Date.now() - +new Date(last.sent_at) < RUN_MS;
   const head = me && !isOurRun && heading(me, h("bdi", "sender", me.name), new Date());
-  const mayResend = account.mayWrite(room);
+  const mayResend = account.mayPost(room);
   render(
     list,
     rows,
-    outbox.shown.map((it, at) => unsentRow(outbox, it, { head: at === 0 && head, mayResend })),
+    outbox
+      .shownIn(timeline.place)
+      .map((it, at) => unsentRow(outbox, it, { head: at === 0 && head, mayResend })),
   );
   for (const [key, element] of elements()) {
     const form = key && built.get(key);
@@ -68,17 +120,59 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
   }
 }
 
-function row(account: Account, room: Room, message: Row, continues: boolean): Element {
-  const { id, name, text, reply_to } = message;
+/** Each run of folded messages, by its first. */
+function foldedGroups(messages: Row[], isFolded: (it: Row) => boolean): Map<Row, Row[]> {
+  const groups = new Map<Row, Row[]>();
+  let group: Row[] = [];
+  for (const message of messages) {
+    if (!isFolded(message) || group.length === FOLDED_TOGETHER) group = [];
+    if (isFolded(message) && group.push(message) === 1) groups.set(message, group);
+  }
+  return groups;
+}
+
+/** The first of a `group` speaks for it, and the others are empty. None shows what a sender chose. */
+function foldedRow(account: Account, { id, folded }: Row, group: Row[]): Element {
+  const show = () => {
+    group.forEach((it) => account.unfolded.add(it.id));
+    account.changed();
+  };
+  const what = group.length > 1 ? `${group.length} hidden messages` : "A hidden message";
+  const why = folded && group.every((it) => it.folded === folded) ? `: ${FOLDS[folded]}` : "";
+  return h(
+    "article",
+    { class: "message folded", "data-key": id },
+    group.length > 0 && button([what + why, h("span", "mark", "Show")], show, { class: "quiet" }),
+  );
+}
+
+function row(account: Account, room: Room, message: Row, context: Context): Element {
+  const { id, name, text, reply_to, channel, thread, folded } = message;
+  const { continues, replies, isAside, followsThread } = context;
+  const openThread = () => account.open(room.id, { channel, thread: thread?.id ?? id });
   const time = new Date(message.sent_at);
   const showSender = () => showPerson(account, account.current ?? room, message);
   const sender = button(h("bdi", "sender", name), showSender, { class: "person" });
-  const states = [message.mentions_me && "for-me", account.linked === id && "linked"];
-  const jump = () => account.open(room.id, reply_to?.id);
+  const states = [
+    message.mentions_me && "for-me",
+    account.linked === id && "linked",
+    isAside && "in-thread",
+  ];
+  const jump = () => reply_to && account.openMessage(room.id, reply_to.id);
   return h(
     "article",
     { class: ["message", ...states].filter(Boolean).join(" "), "data-key": id },
-    !continues && heading(message, sender, time),
+    !continues &&
+      heading(
+        message,
+        sender,
+        time,
+        isAside &&
+          !followsThread &&
+          thread &&
+          button(["in thread", quote(thread)], openThread, { class: "quote" }),
+      ),
+    folded && h("p", "aside warn", `Hidden: ${FOLDS[folded]}.`),
     message.late && delayed(time),
     reply_to && button(quote(reply_to), jump, { class: "quote", disabled: !reply_to.name }),
     h(
@@ -96,6 +190,10 @@ function row(account: Account, room: Room, message: Row, continues: boolean): El
         "reactions",
         message.reactions.map((it) => chip(account, room, message, it)),
       ),
+    replies > 0 &&
+      button(replies > 1 ? `${count(replies)} replies` : "1 reply", openThread, {
+        class: "replies",
+      }),
     button("⋯", () => showActions(account, room, message), {
       class: "quiet more",
       "aria-label": "Actions",
@@ -105,17 +203,21 @@ function row(account: Account, room: Room, message: Row, continues: boolean): El
 }
 
 function heading(
-  { name, account }: Pick<Row, "name" | "account">,
+  { name, account, via }: Pick<Row, "name" | "account" | "via">,
   sender: Element,
   time: Date,
+  more?: Child,
 ): Element {
-  return h("header", {}, avatar(name, account), sender, idIfAlike({ name, account }), clock(time));
+  const id = idIfAlike({ name, account });
+  return h("header", {}, avatar(name, account), sender, id, viaLabel(via), clock(time), more);
 }
+
+export const viaLabel = (via?: string | null) => via && h("span", "via", "via ", h("bdi", {}, via));
 
 export function quote({ name, text }: Omit<Quote, "id">): Child {
   if (name === null) return h("span", "muted", "A message that is not shown");
   const start = [...(text ?? "").slice(0, 2 * QUOTED)].slice(0, QUOTED + 1).join("");
-  return [h("bdi", "quoted-name", name), h("bdi", "quoted-text", start)];
+  return [h("bdi", "quoted-name", name), h("bdi", "quoted-text", withoutMarks(start))];
 }
 
 function chip(account: Account, room: Room, message: Row, it: Reaction): Element {

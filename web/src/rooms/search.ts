@@ -7,27 +7,30 @@ import { check, checkbox, Dialog, field } from "../page/dialog.ts";
 import { button, h, render } from "../page/dom.ts";
 import type { Account } from "./account.ts";
 import { idIfAlike, noteNames } from "./names.ts";
+import { channelOf } from "./place.ts";
+import { viaLabel } from "./rows.ts";
 import { titleOf } from "./settings.ts";
 
 const PAGE = 20;
 
 export function showSearch(account: Account): void {
   const dialog = new Dialog("Search");
-  const { current } = account;
+  const { current, channel: here } = account;
   const words = h("input", { type: "search", autofocus: true, dir: "auto" });
-  const [isHere, isForMe] = [checkbox(), checkbox()];
+  const [isHere, isInChannel, isForMe] = [checkbox(), checkbox(), checkbox()];
   const results = h("div", { class: "results", role: "region", "aria-label": "Results" });
   let found: Found | undefined;
   let query: Search = {};
 
   const result = (message: RoomMessage) => {
     const room = account.me?.rooms.find(({ id }) => id === message.room);
+    const channel = room && channelOf(room, message.channel);
     const open = () => {
       dialog.close();
-      account.open(message.room, message.id);
+      account.open(message.room, { channel: message.channel, message: message.id });
     };
     const place = [
-      h("bdi", "room-name", room && titleOf(room)),
+      h("bdi", "room-name", room && titleOf(room), channel && ` #${channel.name}`),
       dateAndTime.format(new Date(message.sent_at)),
     ];
     return (
@@ -36,9 +39,15 @@ export function showSearch(account: Account): void {
         "article",
         { "data-key": message.id },
         button(place, open, { class: "quiet" }),
-        h("p", "actions", h("bdi", "sender", message.name), idIfAlike(message)),
-        message.file && h("bdi", "file-name", message.file.name),
-        textOf(message.text ?? "", message),
+        h(
+          "p",
+          "actions",
+          h("bdi", "sender", message.name),
+          idIfAlike(message),
+          viaLabel(message.via),
+        ),
+        message.file && !message.folded && h("bdi", "file-name", message.file.name),
+        message.folded ? h("p", "muted", "A hidden message") : textOf(message.text ?? "", message),
       )
     );
   };
@@ -58,8 +67,9 @@ export function showSearch(account: Account): void {
   };
   const search = async () => {
     if (account.openLink(words.value.trim())) return dialog.close();
-    const room = isHere.checked ? current?.id : undefined;
-    query = { text: words.value, room, mentions: isForMe.checked, limit: PAGE };
+    const channel = isInChannel.checked ? here?.id : undefined;
+    const room = isHere.checked || channel ? current?.id : undefined;
+    query = { text: words.value, room, channel, mentions: isForMe.checked, limit: PAGE };
     found = undefined;
     draw();
     await load();
@@ -78,6 +88,7 @@ export function showSearch(account: Account): void {
       search,
       field("Words, or a link to a message", words),
       current?.role && check("Only in this room", isHere),
+      current?.role && here && check(`Only in #${here.name}`, isInChannel),
       check("Only those that mention me", isForMe),
     ),
     results,

@@ -6,6 +6,8 @@ import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog
 import { h } from "../page/dom.ts";
 import { shortId } from "../page/format.ts";
 import type { Account } from "./account.ts";
+import { createCommunity, showChannels, showHooks } from "./community.ts";
+import { showCrowd, showRules } from "./moderation.ts";
 import { levelField } from "./notifications.ts";
 import { idInput, moderates, showInvite, showMembers } from "./people.ts";
 
@@ -15,29 +17,37 @@ const KINDS: Record<RoomKind, string> = {
   announcements: "Announcements: only moderators write",
   direct: "Direct messages",
 };
+const COMMUNITY = "Community: channels and moderation, for anybody with its link";
 const TRUST = "Each member's own node can read this room. No other node can.";
 
 export const titleOf = ({ name, peer, id }: Room) => name || shortId(peer ?? id);
 
-export function showAddRoom(account: Account, link?: string): void {
+/** With `isAgreed`, the user has already chosen to follow the `link`. */
+export function showAddRoom(account: Account, link?: string, { isAgreed = false } = {}): void {
   const dialog = new Dialog("Add a room");
   const { call } = account;
   const enter = (join: () => Promise<{ room: string }>) => () =>
     account.enter(join()).then(() => dialog.close());
   const pasted = h("input", { required: true, autofocus: true, value: link });
-  const join = dialog.form(
-    "Join",
-    enter(() => call("join", { link: pasted.value })),
-    field("Link", pasted),
-  );
+  const follow = enter(() => call("join", { link: pasted.value }));
+  const join = dialog.form("Join", follow, field("Link", pasted));
+  if (isAgreed) void dialog.run(follow);
   if (link) return dialog.show(h("p", {}, "Its members will see your name and your node."), join);
 
   const [name, who] = [h("input", { required: true, autofocus: true, dir: "auto" }), idInput()];
-  const kind = select(Object.entries(KINDS).filter(([kind]) => kind !== "direct"));
-  const create = () => call("create", { name: name.value, kind: kind.value as RoomKind });
+  const kinds = Object.entries(KINDS).filter(([kind]) => kind !== "direct");
+  const kind = select([...kinds, ["community", COMMUNITY]]);
+  const channels = h("input", { autocapitalize: "none", placeholder: "help, off-topic" });
+  const channelsField = field("Channels besides #general", channels);
+  channelsField.hidden = true;
+  kind.onchange = () => (channelsField.hidden = kind.value !== "community");
+  const create = () =>
+    kind.value === "community"
+      ? createCommunity(account, name.value, channels.value)
+      : call("create", { name: name.value, kind: kind.value as RoomKind });
   const direct = () => call("direct", { who: who.value.trim() });
   dialog.show(
-    dialog.form("Create", enter(create), field("Name", name), field("Kind", kind)),
+    dialog.form("Create", enter(create), field("Name", name), field("Kind", kind), channelsField),
     join,
     dialog.form("Ask for direct messages", enter(direct), field("Account id", who)),
   );
@@ -92,17 +102,24 @@ export function showRoom(account: Account, room: Room): void {
       dialog.close();
       show(account, room);
     });
+  const mayChange = room.role && !account.me?.device?.read_only;
   const isSecret = room.kind === "private" || room.kind === "direct";
   dialog.show(
-    h("p", "muted", `${KINDS[room.kind]}. `, isSecret && TRUST),
+    h("p", "muted", `${room.community ? COMMUNITY : KINDS[room.kind]}. `, isSecret && TRUST),
     h(
       "div",
       "actions",
-      room.role && goTo("Members", showMembers),
+      room.role && goTo("Members", room.community ? showCrowd : showMembers),
       room.role && (!isSecret || moderates(room)) && goTo("Invite people", showInvite),
+      room.role &&
+        (room.community ?? (!isSecret && moderates(room))) &&
+        goTo("Channels", showChannels),
+      mayChange && !isSecret && moderates(room) && goTo("Moderate", showRules),
+      mayChange && room.community && !account.me?.is_admin && goTo("Webhooks", showHooks),
       dialog.button("Leave", leave),
     ),
-    room.role && !account.me?.device?.read_only && levelField(dialog, account, room),
+    mayChange && levelField(dialog, account, room),
+    mayChange && account.channel && levelField(dialog, account, room, account.channel),
     room.role === "owner"
       ? dialog.form(
           "Save",

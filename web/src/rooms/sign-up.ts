@@ -10,7 +10,10 @@ import { brand, offerToken, remembersToken } from "../page/sign-in.ts";
 const RESET = "You keep your account and rooms. All your earlier tokens and devices stop working.";
 
 /** Resolves once the sign-in that follows has a token to use. */
-export async function signUp(code: string, { isReset = false } = {}): Promise<void> {
+export async function signUp(
+  code: string,
+  { isReset = false, join }: { isReset?: boolean; join?: string } = {},
+): Promise<void> {
   const name = h("input", { id: "name", required: true, dir: "auto" });
   const alert = h("p", { class: "bad", role: "alert" });
   // The link is used up once the node has answered, so a reload must find the token.
@@ -19,6 +22,14 @@ export async function signUp(code: string, { isReset = false } = {}): Promise<vo
   // If an answer is lost, a try with the same id and name gets it again.
   const id = sessionStorage.getItem(`${key} id`) ?? randomId();
   sessionStorage.setItem(`${key} id`, id);
+  const invited =
+    join &&
+    h(
+      "p",
+      "muted",
+      "You also join a room, whose members will see your name. ",
+      h("a", { href: `#join=${encodeURIComponent(join)}` }, "I have a token already."),
+    );
   let tries = 0;
   while (!token) {
     const trust = h(
@@ -27,13 +38,14 @@ export async function signUp(code: string, { isReset = false } = {}): Promise<vo
       "This node's operator can read all that you read and write here.",
     );
     if (isReset) await ask("Get a new token", h("p", "muted", RESET), alert);
-    else await ask("Sign up", trust, h("label", { for: "name" }, "Your name"), name, alert);
+    else
+      await ask("Sign up", trust, invited, h("label", { for: "name" }, "Your name"), name, alert);
     const endpoint = { url: HOME, token: "none" };
     const headers = { "ledgerpost-try": `${id}/${++tries}` };
     token = await call<{ token: string }>(
       endpoint,
       "chat/sign_up",
-      isReset ? { code } : { code, name: name.value },
+      isReset ? { code } : { code, name: name.value, join },
       headers,
     )
       .then((answer) => answer.token)

@@ -1,16 +1,20 @@
-// The stretch of the open room that the page has loaded, in the node's order.
+// The stretch of the open place that the page has loaded, in the node's order.
 
 import { mayPass } from "../chat/history.ts";
+import { hasCode } from "../client/error.ts";
 import { pause } from "../client/link.ts";
 import type { RoomQuery, RoomMessage, RoomPage, Updates } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
 import { noteNames } from "./names.ts";
+import { holds, type Place } from "./place.ts";
 
 /** Past this many, the oldest go while the reader is at the newest, and otherwise new ones wait. */
 const MAX_KEPT = 500;
 
 /** Its `revision` rises whenever it is changed in place. */
 export type Row = RoomMessage & { revision?: number };
+
+type ReadName = "first" | "next" | "folds";
 
 export class Timeline {
   messages: Row[] = [];
@@ -24,20 +28,23 @@ export class Timeline {
   isAtEnd: boolean;
   /** What has come while a page is under way, which may be older than that. */
   private readonly meanwhile = new Set<Updates[]>();
+  private readonly pages = new Set<Promise<RoomPage>>();
   /** The reads that are under way or have failed, each with its last failure. */
-  private readonly reads = new Map<"first" | "next", unknown>();
+  private readonly reads = new Map<ReadName, unknown>();
+  /** Whether the rules have changed since the messages were loaded. */
+  private mayBeRefolded = false;
 
   /** `start` says where the first page lies, if it is not the latest. */
   constructor(
     private readonly account: Account,
-    readonly room: string,
+    readonly place: Place,
     readonly start: Pick<RoomQuery, "unread" | "around"> = {},
   ) {
     this.isAtEnd = !start.unread && !start.around;
   }
 
   get problem(): unknown {
-    return this.reads.get("first") ?? this.reads.get("next");
+    return this.reads.get("first") ?? this.reads.get("next") ?? this.reads.get("folds");
   }
 
   /** Whether the first page is as good as it gets for now. */
@@ -53,10 +60,10 @@ export class Timeline {
 
   /** Adds a message that lies in the loaded stretch. */
   arrive(message: RoomMessage): void {
-    const { room, position } = message;
+    const { position } = message;
     const isWithin = position >= (this.older ?? 0) && position <= (this.newer ?? Infinity);
     const hasPlace = this.older !== undefined || this.isAtEnd || this.messages.length > 0;
-    if (room !== this.room || !isWithin || !hasPlace) return;
+    if (!holds(this.place, message) || !isWithin || !hasPlace) return;
     const last = this.messages.at(-1)?.position ?? Infinity;
     if (!this.isAtEnd && this.messages.length >= MAX_KEPT && position > last) this.newer = last;
     else this.add(message);
@@ -68,7 +75,34 @@ export class Timeline {
     if (this.isSettled && this[side] !== null) await this.insist("next", () => this.readNext(side));
   }
 
-  private async insist(name: "first" | "next", read: () => Promise<void>): Promise<void> {
+  /** Asks again which of the messages are folded. The reader keeps their place. */
+  refold(): void {
+    this.mayBeRefolded = true;
+    void this.insist("folds", async () => {
+      while (this.mayBeRefolded) {
+        this.mayBeRefolded = false;
+        await this.readFolds().catch((error: unknown) => {
+          this.mayBeRefolded = true;
+          throw error;
+        });
+      }
+    });
+  }
+
+  private async readFolds(): Promise<void> {
+    // A page that is under way may be from before the change.
+    await Promise.allSettled(this.pages);
+    const [first, last] = [this.messages[0]?.position, this.messages.at(-1)?.position ?? 0];
+    for (let after = first === undefined ? null : first - 1; after !== null && after < last;) {
+      const page: RoomPage = await this.ask({ after, limit: MAX_KEPT, partial: true });
+      const known = new Map(this.messages.map((it) => [it.id, it.folded]));
+      for (const { id, folded, mentions_me } of page.messages)
+        if (known.get(id) !== folded) this.change(id, { folded, mentions_me });
+      after = page.newer;
+    }
+  }
+
+  private async insist(name: ReadName, read: () => Promise<void>): Promise<void> {
     if (this.reads.has(name)) return;
     this.reads.set(name, undefined);
     for (let failures = 0; this.account.timeline === this; await pause(failures++)) {
@@ -114,12 +148,30 @@ export class Timeline {
   private async page(query: Omit<RoomQuery, "room">, take: (page: RoomPage) => void) {
     const meanwhile: Updates[] = [];
     this.meanwhile.add(meanwhile);
+    const page = this.ask(query);
+    this.pages.add(page);
     try {
-      take(await this.account.call("messages", { room: this.room, ...query }));
+      take(await page);
       meanwhile.forEach((updates) => this.apply(updates));
     } finally {
       this.meanwhile.delete(meanwhile);
+      this.pages.delete(page);
     }
+  }
+
+  private async ask(query: Omit<RoomQuery, "room">): Promise<RoomPage> {
+    const [{ room, channel, thread }, { call }] = [this.place, this.account];
+    const page = await call("messages", { room, ...(thread ? { thread } : { channel }), ...query });
+    if (!thread || page.older !== null) return page;
+    // A thread's pages lack its root, which may be gone.
+    const around = await call("messages", { room, around: thread, limit: 1, partial: true }).catch(
+      (error: unknown) => {
+        if (!hasCode(error, "not_found")) throw error;
+      },
+    );
+    const root = around?.messages.filter(({ id }) => id === thread) ?? [];
+    const messages = [...root, ...page.messages].sort((a, b) => a.position - b.position);
+    return { ...page, messages };
   }
 
   private apply({ messages, edited, reactions, deleted }: Updates): void {
@@ -151,7 +203,9 @@ export class Timeline {
 
   /** Brings the replies to a message up to date. */
   private requote(id: string, name: string | null, text: string | null): void {
-    const replies = this.messages.filter(({ reply_to }) => reply_to?.id === id);
-    replies.forEach((reply) => this.change(reply.id, { reply_to: { id, name, text } }));
+    for (const field of ["reply_to", "thread"] as const) {
+      const replies = this.messages.filter((it) => it[field]?.id === id);
+      replies.forEach((reply) => this.change(reply.id, { [field]: { id, name, text } }));
+    }
   }
 }

@@ -6,9 +6,9 @@ import { button, h } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
 import type { Account } from "./account.ts";
 import { draw, isPicture, PREVIEW_PX } from "./files.ts";
+import type { Place } from "./place.ts";
 
-interface Upload {
-  room: string;
+interface Upload extends Place {
   file: File;
   replyTo?: string;
   done: number;
@@ -29,12 +29,12 @@ export class Uploads {
     return [...this.all].some(({ problem }) => !problem);
   }
 
-  hasProblemIn(room: string): boolean {
-    return [...this.all].some((it) => it.room === room && it.problem);
+  hasProblemIn({ room, channel }: Place): boolean {
+    return [...this.all].some((it) => it.room === room && it.channel === channel && it.problem);
   }
 
-  add(room: string, file: File, replyTo?: string): void {
-    const upload = { room, file, replyTo, done: 0, stop: new AbortController() };
+  add(place: Place, file: File, replyTo?: string): void {
+    const upload = { ...place, file, replyTo, done: 0, stop: new AbortController() };
     this.all.add(upload);
     this.enqueue(upload);
   }
@@ -73,7 +73,7 @@ export class Uploads {
   }
 
   private async send(upload: Upload): Promise<void> {
-    const { room, file, replyTo, stop } = upload;
+    const { room, channel, thread, file, replyTo, stop } = upload;
     const onProgress = (bytes: number) => {
       upload.done = bytes;
       this.account.changed();
@@ -83,6 +83,8 @@ export class Uploads {
       upload.finish ??= await uploadFile(this.account, room, file, {
         name: file.name,
         replyTo,
+        channel,
+        thread,
         preview,
         onProgress,
         signal: stop.signal,
