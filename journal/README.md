@@ -370,6 +370,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 - [The pages are built into the program, with no framework](web-pages.md)
 - [Markdown, names without ids, and no first topic](markdown-and-names.md)
+- [Communities in the page, and their check from outside](communities-in-the-page.md)
 - [Counting an operator's bytes](the-bill.md)
 - [Only a receipt settles a message](an-echo-is-no-receipt.md)
 - [Unsent messages outlast a reload](unsent-messages.md)
