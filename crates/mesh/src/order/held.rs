@@ -146,7 +146,7 @@ impl Held {
     }
 
     /// Makes [`Self::due`] exact.
-    pub fn review(&mut self) {
+    fn review(&mut self) {
         self.due = Instant::MAX;
         for at in 0..self.lines.len() {
             self.judge(*self.lines.get_index(at).expect("there are so many").0);

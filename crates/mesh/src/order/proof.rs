@@ -28,6 +28,8 @@ const HASTE: Rate = Rate::new(0.02, 4.0);
 /// Those sweeps. One that succeeds within [`GRACE`] shows that its keepers have time, and costs nothing. A
 /// slower one costs half. See `journal/the-origin-says-what-has-failed.md`.
 const OVERDUE: Rate = Rate::new(0.05, 8.0);
+/// In a busy topic a crowd may make the same sweep. So there it costs all, unless it takes under this.
+const BRISK: Duration = Duration::from_millis(200);
 /// Of all streams at once.
 const MAX_READS: usize = 256;
 /// The limits of the probes before a sweep. A cursor may lead to many repeats first.
@@ -73,8 +75,8 @@ pub struct Reading {
     /// When the last slow or failed sweep ended, and until when the next waits for want of [`HASTE`].
     last: Instant,
     pub put_off: Instant,
-    /// The last was paid from [`OVERDUE`].
-    is_overdue: bool,
+    /// If the last was paid from [`OVERDUE`]: whether its topic was busy.
+    overdue: Option<bool>,
     /// Since the last sweep, or the last that proved all.
     probes: usize,
     /// Its last read was a look.
@@ -91,6 +93,7 @@ pub struct Situation<'a> {
     pub may_be_behind: bool,
     /// It has had its backlog, and nobody waits to join it.
     pub can_wait: bool,
+    pub is_busy: bool,
     /// Its pages take so long that its reader may leave before a probe has ended.
     pub is_slow: bool,
 }
@@ -147,7 +150,8 @@ impl Reading {
             self.not_before = now + reads.wait(now, READS, 1.0).max(PAUSE.0);
             return;
         }
-        self.is_overdue = !may_hasten && shared.overdue.take(now, OVERDUE, 1.0);
+        self.overdue =
+            (!may_hasten && shared.overdue.take(now, OVERDUE, 1.0)).then_some(stream.is_busy);
         let mut ask = |start, limit| {
             let (topic, max_bytes) = (stream.topic.clone(), usize::MAX);
             shared.read(
@@ -204,9 +208,13 @@ impl Reading {
     ) -> Option<Instant> {
         let (_, began) = self.under_way.take()?;
         let is_quick = is_whole && now - began < GRACE;
-        if self.is_overdue && is_whole {
-            shared.overdue.spend(now, OVERDUE, if is_quick { -1.0 } else { -0.5 });
-        }
+        let refund = match self.overdue.filter(|_| is_whole) {
+            Some(true) if now - began < BRISK => 1.0,
+            Some(false) if is_quick => 1.0,
+            Some(false) => 0.5,
+            _ => 0.0,
+        };
+        shared.overdue.spend(now, OVERDUE, -refund);
         self.last = if is_quick { self.last } else { now };
         self.conclude(now, is_whole);
         is_whole.then_some(began)

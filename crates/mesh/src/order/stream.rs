@@ -52,6 +52,10 @@ pub struct Stream {
     numbering: Numbering,
     /// They have given all that was acknowledged before this, and is owed. `None` while they may have a backlog.
     whole: Option<Instant>,
+    /// The same by their own word, as of their last live message. It is taken only where no predecessor is named.
+    aged: Option<Instant>,
+    /// When their last two messages came, the earlier first.
+    heard: [Option<Instant>; 2],
     /// Why they are interrupted, and since when.
     trouble: Option<(Refusal, Instant)>,
     told: Option<Refusal>,
@@ -133,6 +137,8 @@ impl Stream {
             lap: None,
             numbering: Numbering::default(),
             whole: after.is_none().then_some(now),
+            aged: None,
+            heard: [None; 2],
             trouble: None,
             told: None,
             paced,
@@ -320,6 +326,10 @@ impl Stream {
             return None;
         }
         let is_backlog = self.paced.is_some() || self.whole.is_none() && !cursor.is_at_end();
+        self.heard = [self.heard[1], Some(now)];
+        if !is_backlog && self.lag(now, Some(&cursor)) == SILENCE {
+            self.aged = Some(now - SILENCE).filter(|it| *it > Instant(0));
+        }
         if message.predecessor.is_none()
             && cursor.bookmark.as_ref().is_some_and(|it| !is_backlog || it.doubted.is_some())
         {
@@ -336,6 +346,14 @@ impl Stream {
         None
     }
 
+    /// The parts below have given all that is older than this, when they give a message with this `cursor`.
+    fn lag(&self, now: Instant, cursor: Option<&Cursor>) -> Duration {
+        match cursor.is_some_and(is_sure) {
+            true => SILENCE + self.trouble.map_or(Duration::ZERO, |it| now - it.1),
+            false => Duration::MAX,
+        }
+    }
+
     /// What is known of a message as it comes. It has a `cursor` if that is from the parts below.
     fn entry(
         &self,
@@ -345,14 +363,8 @@ impl Stream {
         before: Cursor,
         cursor: Option<&Cursor>,
     ) -> Entry {
-        let sure = cursor.filter(|it| it.bookmark.as_ref().is_none_or(|it| it.doubted.is_none()));
-        // The parts below have given all that is older than this.
-        let lag = match sure {
-            Some(_) => SILENCE + self.trouble.map_or(Duration::ZERO, |it| now - it.1),
-            None => Duration::MAX,
-        };
         // A backlog comes in history's order.
-        let is_in_order = sure.is_some_and(|it| !it.has_broken_lap());
+        let is_in_order = cursor.is_some_and(|it| is_sure(it) && !it.has_broken_lap());
         let opened = Some(self.opened).filter(|_| is_in_order && self.lap.is_none());
         let lap = self.lap.filter(|_| is_in_order);
         let settled = match standing_of(&message) {
@@ -363,7 +375,7 @@ impl Stream {
         };
         let is_proven = Name::before(&message).is_some_and(|it| shared.given.has(self.number, it))
             || matches!(message.predecessor, Some(Predecessor { id: Some(id), standing: Standing::Answered(_), .. }) if self.lasts.contains(&id))
-            || follows_none_within(&message, lag)
+            || follows_none_within(&message, self.lag(now, cursor))
             || Some(settled) <= self.whole.max(opened);
         let (came, due, looks, is_accounted) = (now, now, Look::LATER, true);
         Entry {
@@ -523,12 +535,16 @@ impl Stream {
                 place,
                 is_paced: self.paced.is_some(),
                 is_slow: self.is_slow,
+                is_busy: self.heard[0].is_some_and(|at| now - at < SILENCE),
                 can_wait: self.paced.is_none()
                     && self.catch_up.is_none()
                     && (self.whole.is_some() || place.is_at_end() && now - self.opened > SILENCE),
                 may_be_behind: self.whole.is_none() || self.trouble.is_some(),
             };
-            hold.held.review();
+            hold.held.update(|it| {
+                it.is_proven |= follows_none_within(&it.message, Duration::ZERO)
+                    && Some(it.settled) <= self.aged
+            });
             hold.reading.begin(now, shared, &mut self.reads, &hold.held, situation);
         }
         self.advance(now, shared);
@@ -616,6 +632,10 @@ fn if_carried(age: Duration) -> Option<Predecessor> {
     let standing =
         if age < DEADLINE { Standing::UNTOLD } else { Standing::Answered(Duration::ZERO) };
     (age >= chapter::GRACE).then(|| Predecessor::new(None, standing).after_waiting(age))
+}
+
+fn is_sure(cursor: &Cursor) -> bool {
+    cursor.bookmark.as_ref().is_none_or(|it| it.doubted.is_none())
 }
 
 fn standing_of(message: &Message) -> Standing {

@@ -620,8 +620,8 @@ fn predecessors_that_are_merely_late_cost_a_node_hardly_any_reads() {
     assert!(reads.load(Relaxed) <= 5 * 20, "{reads:?} requests for 300 late messages");
 }
 
-/// Takes each read 1.5 s late while the flag is set.
-struct Busy(Arc<AtomicBool>, Vec<(Instant, Input)>);
+/// Takes each read so late while the flag is set.
+struct Busy(Arc<AtomicBool>, Vec<(Instant, Input)>, Duration);
 
 impl Filter for Busy {
     fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
@@ -630,23 +630,53 @@ impl Filter for Busy {
             Input::Frame { frame: Frame::Request(it), .. }
                 if it.work.is_read() && self.0.load(Relaxed) =>
             {
-                self.1.push((now.instant + SECOND * 3 / 2, input))
+                self.1.push((now.instant + self.2, input))
             }
             _ => pass.inward(input),
         }
     }
 }
 
-#[test]
-fn a_node_reads_little_for_held_messages_while_keepers_are_slow_and_for_all_once_they_are_not() {
+/// A watched world whose keepers take reads `late` while the flag is set.
+fn world_with_busy_keepers(late: Duration) -> (World, Arc<AtomicUsize>, Arc<AtomicBool>) {
     let (mut world, is_busy) = (World::new(Settings::default()), Arc::new(AtomicBool::new(false)));
     for store in world.stores() {
         let flag = is_busy.clone();
-        let build =
-            move |setup, now| filter(Box::new(Core::new(setup, now)), Busy(flag.clone(), vec![]));
+        let build = move |setup, now| {
+            filter(Box::new(Core::new(setup, now)), Busy(flag.clone(), vec![], late))
+        };
         world.set_build(store, Arc::new(build));
     }
-    let (mut world, _, reads) = watched_stream_in(world);
+    let (world, _, reads) = watched_stream_in(world);
+    (world, reads, is_busy)
+}
+
+/// Each second, five busy topics get a message from a node that says it has just started.
+#[test]
+fn restarts_cost_few_reads_in_busy_topics_once_keepers_feel_them_and_hold_nothing_for_long() {
+    let (mut world, reads, is_busy) = world_with_busy_keepers(SECOND / 4);
+    let streams = many_streams(&mut world, &reads);
+    let [_, sender, talker] = world.relays()[..] else { unreachable!() };
+    is_busy.store(true, Relaxed);
+    for second in 0..95 {
+        for topic in TOPICS.take(5).map(topic) {
+            world.send(talker, &topic, b"talk");
+            let unknown = Predecessor::new(None, Standing::Answered(SECOND));
+            let record = world.seal(sender, world.now(), &topic, b"m").after(unknown.into());
+            let call = Call { session: world.now().0 << Call::USER_SHIFT, number: 0 };
+            let command = Command::Publish(record.unwrap());
+            (second < 60)
+                .then(|| world.inject(sender, world.now(), Input::Command { call, command }));
+            world.run_for(SECOND / 5);
+        }
+    }
+    assert!(reads.load(Relaxed) <= 200, "{reads:?} requests for 300 messages");
+    assert!(streams[..5].iter().all(|it| world.events(*it).len() == 155), "some are still held");
+}
+
+#[test]
+fn a_node_reads_little_for_held_messages_while_keepers_are_slow_and_for_all_once_they_are_not() {
+    let (mut world, reads, is_busy) = world_with_busy_keepers(SECOND * 3 / 2);
     let streams = many_streams(&mut world, &reads);
     is_busy.store(true, Relaxed);
     for _ in 0..6 {
