@@ -54,6 +54,7 @@ impl Network {
 
     fn start(&self, config: Config, member: Member, directory: &Directory) -> Result<Node> {
         let launch = Launch {
+            has_new_key: false,
             config,
             identity: Arc::new(member.0),
             charter: Arc::new(self.mint.charter().clone()),

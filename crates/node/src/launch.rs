@@ -42,6 +42,8 @@ pub fn run(mut config: Config, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> R
 pub struct Launch {
     pub config: Config,
     pub identity: Arc<Identity>,
+    /// That has only just been made, so nothing was ever sent with it.
+    pub has_new_key: bool,
     pub charter: Arc<Charter>,
     pub credential: Option<Credential>,
     pub directory: Directory,
@@ -57,6 +59,7 @@ impl Launch {
         let charter: Charter = files::read_json(&config.resolve(&config.charter))
             .context("`charter` must name the charter of the network to join")?;
         let key = config.resolve(&config.key);
+        let has_new_key = config.credential.is_none() && !durable::exists(&key)?;
         let (identity, credential) = match &config.credential {
             None => (files::read_or_create_key(&key)?, None),
             Some(path) => {
@@ -73,6 +76,7 @@ impl Launch {
             config.directory.as_ref().map(|path| files::read_json(&config.resolve(path)));
         Ok(Self {
             identity: Arc::new(identity),
+            has_new_key,
             charter: Arc::new(charter),
             credential,
             directory: directory.transpose()?.unwrap_or_default(),
@@ -92,7 +96,9 @@ impl Launch {
 
     /// Starts the node on threads of its own. With neither state, API nor store, that is one thread.
     pub fn start(self, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<Node> {
-        let Self { config, identity, charter, credential, directory, keep_state, serve_api } = self;
+        let Self {
+            config, identity, charter, credential, directory, keep_state, serve_api, ..
+        } = self;
         config.validate().map_err(|problem| anyhow!(problem))?;
         let may_store = config.store.is_none() || credential.is_some();
         ensure!(may_store, "only a member can store; set `credential`, or remove [store]");
@@ -161,7 +167,7 @@ impl Launch {
             store,
             feeds: <_>::default(),
             saved,
-            is_new: false,
+            is_new: self.has_new_key,
             seed: u64::from_le_bytes(files::random()),
         };
         let (member, stores) = (setup.credential.is_some(), setup.store.is_some());

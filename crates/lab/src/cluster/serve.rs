@@ -61,7 +61,7 @@ fn host_sybils(config: Config) -> Result<()> {
             let place = places.clone().acquire_owned().await?;
             let (client, _) = listener.accept().await?;
             let identity = Arc::new(Identity::from_seed(node::files::random()));
-            let launch = Launch { identity, ..template.clone() };
+            let launch = Launch { identity, has_new_key: true, ..template.clone() };
             let is_crowded = shares_cores && MAX_SYBILS - places.available_permits() > EQUAL_SYBILS;
             tokio::spawn(async move {
                 if let Err(error) = impersonate(launch, client, is_crowded).await {
