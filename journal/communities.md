@@ -43,3 +43,19 @@ The general channel has no label, so it cannot have a partial index. The index t
 
 Settings and approvals last as long as the room, replaced ones too, since 0.4.0 renews them anyway and an `undo` needs the earlier ones. A timeout is about 200 bytes, as a ban is.
 Each setting or report has every node judge the room's log again.
+
+These are from one run of a release build, with five nodes and the client on three cores and no delay. 2,000 members were users of one node, and a changed build
+published the joins of 48,000 more, four in a publish. Real ones take a publish each, and so four times the pages.
+
+| with 50,000 members and 12 channels | seconds |
+|---|---|
+| a node's first join, which checks every signature, on three nodes | 4.6 to 4.9 |
+| a join through a node that has the room, three times | 0.07 |
+| a send, and a search of members, three times each | 0.009 to 0.014, and 0.012 to 0.016 |
+| turning approval on, which publishes 0.8 MB | 0.76, and another node refused a newcomer 0.008 later |
+| banning 499 | 0.66 |
+| adding a channel, three times | 0.06 to 0.10 |
+
+The node of the 2,000 took 202 MB, and one with a single member 124 MB. Joins through one node slowed from 320 a second to 160 as its members rose to 2,000, since each change of a room visits them all.
+
+A real 0.4.0 showed every labelled post, a file among them, and imported an account with a channel's level. Once upgraded, it had each message in its channel and thread.

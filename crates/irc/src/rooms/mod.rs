@@ -59,6 +59,8 @@ pub struct Rooms {
     memory: Option<Lease>,
     /// Those that the client has been told of.
     invitations: Vec<Invitation>,
+    /// How many messages of each community it knows to be reported.
+    reports: BTreeMap<RoomId, usize>,
     posts: Told,
     deletions: Told,
     refused: Refused,
@@ -98,6 +100,7 @@ impl Rooms {
             seats,
             memory,
             invitations,
+            reports: BTreeMap::new(),
             posts,
             deletions,
             refused,

@@ -164,6 +164,7 @@ impl Rooms {
             let seats = Vec::from_iter(open.cloned().flat_map(seat::seats));
             self.leave_all_but(&me.rooms, &seats.iter().map(Seat::place).collect(), out);
             seats.into_iter().for_each(|seat| self.follow(seat, &news, out));
+            self.tell_of_reports(&me.rooms, out);
             self.tell_of_invitations(me.invitations, out);
             self.memory = news.memory.pop();
             self.memory
@@ -375,6 +376,19 @@ impl Rooms {
             }
         }
         self.seats.insert(place, seat);
+    }
+
+    fn tell_of_reports(&mut self, rooms: &[Room], out: &mut Output) {
+        let counts = rooms.iter().filter_map(|it| Some((it.id, it.community.as_ref()?.reports)));
+        let told = mem::replace(&mut self.reports, counts.collect());
+        for (room, count) in &self.reports {
+            if let Some(Seat { name, .. }) = self.seats.get(&(*room, Default::default()))
+                && count > told.get(room).unwrap_or(&0)
+            {
+                let advice = format!("To list them: /msg {SERVICE} reports {name}");
+                tell([format!("Reported messages in {name}: {count}. {advice}")], out);
+            }
+        }
     }
 
     fn tell_of_invitations(&mut self, all: Vec<Invitation>, out: &mut Output) {

@@ -130,8 +130,9 @@ async fn a_channels_mark_reaches_the_siblings() {
     let _hook = Receiver::webhook(&bob).await;
     say_in(&ada, &room, "general", "one").await;
     let message = say_in(&ada, &room, "seeds", "two").await;
+    let there = Person { node: b, ..bob.clone() };
+    there.sees(&room, &["one", "two"]).await;
     bob.call("mark_read", json!({ "room": room, "channel": "seeds", "message": message })).await;
-    let there = Person { node: b, ..bob };
     eventually(json!([1, 0]), async || {
         let channels = there.me().await["rooms"][0]["community"]["channels"].clone();
         json!([channels[0]["unread"], channels[1]["unread"]])
@@ -170,4 +171,10 @@ async fn each_channel_is_a_channel_in_irc() {
     irc.after(&format!("PART {seeds}")).await;
     irc.ask(&format!("PRIVMSG {seeds} :lost"), " 403 ").await;
     assert_eq!(bob.texts(&room).await, ["from IRC", "hello"]);
+
+    let mut moderator = Irc::log_in(&ada, "server-time").await;
+    let message = say_in(&ada, &room, "general", "rude").await;
+    bob.call("report", json!({ "room": room, "message": message })).await;
+    let command = moderator.after("To list them: /msg RoomServ ").await;
+    moderator.ask(&format!("PRIVMSG RoomServ :{command}"), "rude  (reports: 1)").await;
 }

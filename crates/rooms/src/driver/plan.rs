@@ -502,7 +502,8 @@ impl<'a, E> Draft<'a, E> {
 
     /// One record of theirs for each key that counts. Others' messages lie under those.
     fn keys_of(&self, who: AccountId) -> impl Iterator<Item = RecordId> {
-        let theirs = self.room.records().filter(|it| it.author == who);
+        let has_keys = !self.room.keyring.used.is_empty();
+        let theirs = self.room.records().take_while(|_| has_keys).filter(|it| it.author == who);
         let keys = theirs.filter_map(|it| match &it.body.act {
             Act::Key(key) if self.room.keyring.used.contains(&key.id) => Some((key.id, it.id)),
             _ => None,

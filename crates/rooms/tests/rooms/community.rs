@@ -8,6 +8,7 @@ use rooms::record::{About, Act, Content, Role};
 use rooms::*;
 
 use crate::modified::Modified;
+use crate::twisted::twists::{self, pick};
 use crate::world::*;
 
 /// The first has made it, and the others have joined by its link.
@@ -205,6 +206,77 @@ fn a_members_settings_count_for_nothing_and_nobodys_change_who_is_in_or_what_is_
     }
     all_fold(&mut world, &people, room, &[Some(Fold::Timeout)]);
     assert_eq!(world.members(bob, room), members);
+}
+
+#[test]
+fn after_a_storm_of_orders_and_forgeries_all_nodes_have_the_same_rules_and_folds() {
+    for seed in seeds("0..20") {
+        let mut world = World::new(seed);
+        let people = ["ada", "bob", "cy", "dan", "eve"].map(|name| {
+            let node = world.add_node(true);
+            world.add_account(node, name)
+        });
+        let (rng, ada) = (&mut fastrand::Rng::with_seed(seed), people[0]);
+        let (room, link) = found(&mut world, &people[..3]);
+        world.act(ada, room, appoint(people[1], Role::Moderator));
+        let (mut forger, mut calls) = (Modified::of(&world, people[1], room), Vec::new());
+        world.is_stormy = true;
+        for _ in 0..80 {
+            let ([who, other], host) =
+                ([0; 2].map(|_| pick(rng, &people)), pick(rng, &people[..2]));
+            let channels = room_of(&world, ada, room).community().unwrap().channels();
+            let id = pick(rng, &Vec::from_iter(channels.map(|it| it.id)));
+            let [announcements, closed] = [0; 2].map(|_| rng.bool().then(|| rng.bool()));
+            let order = |order| Request::In(room, Action::Community(order));
+            let (who, request) = match rng.u8(..14) {
+                0 => (host, Request::In(room, add_channel(pick(rng, &["a", "b", "c"])))),
+                1 => (host, order(Order::SetChannel { id, name: None, announcements, closed })),
+                2 => (
+                    host,
+                    Request::In(
+                        room,
+                        entry(pick(rng, &[Entry::Open, Entry::Approval, Entry::Closed])),
+                    ),
+                ),
+                3 => (host, Request::In(room, approve(other))),
+                4 => (host, order(Order::TimeOut(other.id, SECOND * rng.u32(..20)))),
+                5 if other != ada => {
+                    (ada, Request::In(room, pick(rng, &[remove as fn(_) -> _, undo])(other)))
+                }
+                6 if other != ada => (
+                    ada,
+                    Request::In(room, appoint(other, pick(rng, &[Role::Member, Role::Moderator]))),
+                ),
+                7 | 8 => (who, Request::Join(link)),
+                9 => {
+                    forger.study(&world);
+                    let is_deed = |it: &Act| matches!(it, Act::Community(_));
+                    let deeds = Vec::from_iter(
+                        forger.records.iter().map(|it| it.body.act.clone()).filter(is_deed),
+                    );
+                    let deed = deeds[rng.usize(..deeds.len())].clone();
+                    if let act @ Act::Community(_) = twists::value(rng, deed) {
+                        forger.publish(&mut world, act);
+                    }
+                    continue;
+                }
+                _ => (who, Request::In(room, send_in(id, "hello"))),
+            };
+            calls.push(world.start(who, request));
+            world.run(SECOND / 10 * rng.u32(..10));
+        }
+        calls.into_iter().for_each(|it| _ = world.finish(it));
+        world.is_stormy = false;
+        world.run(60 * SECOND);
+        let late = world.import(ada);
+        world.run(20 * SECOND);
+        for who in people.into_iter().chain([late]).filter(|it| world.role(*it, room).is_some()) {
+            let [own, hers] = [who, ada]
+                .map(|it| (room_of(&world, it, room).rules_version(), folds(&world, it, room)));
+            assert_eq!(own, hers, "seed {seed}");
+        }
+        assert!(world.role(late, room).is_some());
+    }
 }
 
 #[test]

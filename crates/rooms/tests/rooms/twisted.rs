@@ -1,7 +1,7 @@
 //! Records, messages and backups with seeded changes, signed and sealed by those who may.
 
 #[path = "../../../sim/tests/fuzz/twists.rs"]
-mod twists;
+pub mod twists;
 
 use std::time::Duration;
 
