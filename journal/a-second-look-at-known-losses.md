@@ -15,7 +15,7 @@ It cost little for [a retry after a rollback](memory-vouches-for-a-run.md), and 
 
 The doubt is saved in the new key, which is written first, so a crash does not end it.
 
-**Cost.** A node with nothing but an admin token needs `user confirm` if its folder is moved as it is upgraded. One with users already did.
+**Cost.** A node with nothing but an admin token needs `user confirm` if its folder is moved as it is upgraded, which closes its links. One with users needed that already, and keeps its links: the first version closed those too, which the check of the samples caught.
 
 **Left** (`--rolled-back`). A disk that is rolled back whole to 0.4.0 has the very files of an upgrade, and a backup from before a node's first start those of a new node.
 

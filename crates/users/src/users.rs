@@ -142,7 +142,8 @@ impl Users {
             replica.waive_read();
             store.lacks_old_topic = false;
         }
-        if legacy.is_copy && !(store.has_key || is_new_key || is_fresh) {
+        // One with suspect users waits for the operator anyway, and keeps its links.
+        if legacy.is_copy && !(legacy.is_suspect || store.has_key || is_new_key || is_fresh) {
             replica.forget_age();
         }
         store.lacks_old_topic |= legacy.has_file;
