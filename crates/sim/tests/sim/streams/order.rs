@@ -690,15 +690,49 @@ fn a_node_reads_little_for_held_messages_while_keepers_are_slow_and_for_all_once
     assert!(streams.iter().all(|it| world.events(*it).len() == 6), "some are still held");
 }
 
-#[test]
-fn a_stream_that_resumes_just_after_a_predecessor_has_its_first_page_however_slow_reads_are() {
+/// A reader has had a message of each of so many senders. Returns how many of their next ones it has
+/// with its first page, which is slow.
+fn first_slow_page(senders: usize) -> usize {
     let wires = sim::Wires { rtt: SECOND * 6 / 5, ..Default::default() };
     let mut world = World::running(Settings { wires, ..Settings::default() });
-    let [reader, writer, _] = world.relays()[..] else { unreachable!() };
-    world.publish(writer, &topic(0), b"had").unwrap();
-    let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
-    let (next, _) = world.publish(writer, &topic(0), b"next").unwrap();
-    let call = Resumer::new(&mut world, reader, after).call;
+    let [reader, ref writers @ ..] = world.relays()[..] else { unreachable!() };
+    let start = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    for _ in 0..2 {
+        let calls: Vec<_> =
+            writers[..senders].iter().map(|it| world.send(*it, &topic(0), b"m").0).collect();
+        calls.into_iter().for_each(|it| assert!(matches!(world.wait(it), Reply::Published(Ok(_)))));
+    }
+    let after = world.page(reader, &topic(0), Start::After(start), senders).unwrap().newer;
+    first_page(&mut world, reader, after).len()
+}
+
+fn first_page(world: &mut World, reader: Node, after: Cursor) -> Vec<MessageId> {
+    let call = Resumer::new(world, reader, after).call;
     assert!(matches!(world.wait(call), Reply::Subscribed(Ok(_))));
-    assert!(matches!(world.wait(call), Reply::Page(Ok(page)) if ids(&page.messages) == [next]));
+    let Reply::Page(Ok(page)) = world.wait(call) else { panic!("it has no page") };
+    ids(&page.messages)
+}
+
+#[test]
+fn a_stream_that_resumes_just_after_a_predecessor_has_its_first_page_however_slow_reads_are() {
+    assert_eq!(first_slow_page(1), 1);
+}
+
+/// So one who always leaves with it may never get on.
+#[test]
+#[should_panic(expected = "it waits for a further read")]
+fn a_slow_first_page_holds_no_sender_back() {
+    assert_eq!(first_slow_page(2), 2, "it waits for a further read");
+}
+
+#[test]
+fn the_read_that_finds_what_a_cursor_has_passed_is_the_only_one_that_it_needs() {
+    let (mut world, stream, _) = watched_stream();
+    let [_, sender, other] = world.relays()[..] else { unreachable!() };
+    let held = publish_after(&mut world, sender, NEVER_SENT, Standing::Answered(Duration::ZERO));
+    world.run_for(SECOND / 4);
+    world.publish(other, &topic(0), b"passing").unwrap();
+    world.run_for(SECOND / 4);
+    let [event] = &world.events(stream)[..] else { panic!("only the other's may go") };
+    assert_eq!(first_page(&mut world, other, as_text(&event.cursor)), [held.id]);
 }
