@@ -52,6 +52,19 @@ That fits [both sightings](promise-verdicts-on-the-core-of-0.5.0.md#the-open-swa
 
 My first guess was a read of two keepers, which passes messages over until four answer. That needs a message which is over five minutes old, or a backlog, and is still open by reading.
 
+## Readers that leave with their first page
+
+A resumed stream does not know what the last one gave, so each sender's first message waits for a read. Seed 59 has pages of 3 s, laps that a liar breaks, and readers that leave a second after they are answered.
+
+| change | result |
+|---|---|
+| A predecessor that is the cursor's own last message counts as given | Kept. One sender then needs no read. Envelopes name a message by both halves of its id, since a cursor just before it shares the first. Seed 59 stuck at another message. |
+| What a cursor has passed was settled before the read that finds it | Kept. It goes in the first page, with no look for its age. Seed 59 still failed. |
+| A slow stream within a lap gives those senders' earlier messages again | Seed 59 still failed, in another topic. The commit before "Give no earlier messages again" has it. |
+| An empty page's cursor names all that is held | Not built. No client gets that cursor, so only the trials would gain. |
+
+The next thing to try is that keepers say up to which key a page's messages are over 8 s old. History's order then proves those with no further read, unless the lap is broken.
+
 ## Repeats after a keeper fails
 
 A keeper with no mark lists a cursor's own message, which might be a retry. It is now left out if another keeper vouches for it, and it had come before the cursor's marks as no retry.

@@ -82,19 +82,6 @@ impl Recall {
         Ok(next)
     }
 
-    /// Takes what was read of their senders before them for found too. The reader has most likely had that
-    /// within its lap, but only further reads could tell.
-    pub fn widen(&mut self) {
-        let Some(found) = &mut self.found else { return };
-        let lasts: Map<_, _> = found.iter().map(|it| (Sender::of(it), it.key.sent_at)).collect();
-        let mut ids: Set<_> = found.iter().map(|it| it.key.id).collect();
-        let is_earlier = |it: &&Message| Some(&it.key.sent_at) < lasts.get(&Sender::of(it));
-        found.extend(
-            self.stored.iter().filter(is_earlier).filter(|it| ids.insert(it.key.id)).cloned(),
-        );
-        found.sort_by_key(|it| it.key.sent_at);
-    }
-
     /// Those that were found, and before which nothing of their senders was unread when it began.
     pub fn foremost(&self) -> Set<MessageId> {
         let found: Set<_> = self.found.iter().flatten().map(|it| it.key.id).collect();

@@ -174,16 +174,10 @@ impl Stream {
     }
 
     /// Holds what it has found, which is a backlog's first page, and has the parts below begin.
-    fn on_sought(&mut self, now: Instant, shared: &mut Shared, mut recall: Recall) {
-        let ids = |recall: &Recall| -> Set<_> {
-            recall.found.iter().flatten().map(|it| it.key.id).collect()
-        };
-        let passed = ids(&recall);
+    fn on_sought(&mut self, now: Instant, shared: &mut Shared, recall: Recall) {
+        let ids = recall.found.iter().flatten().map(|it| it.key.id).collect();
+        let foremost = recall.foremost();
         self.is_slow = now - recall.began > PAUSE / 2;
-        if self.is_slow && self.lap.is_some() {
-            recall.widen();
-        }
-        let (ids, foremost) = (ids(&recall), recall.foremost());
         if let Some(found) = recall.found {
             let top = recall.ahead.span.max(found.len() as Number);
             self.hold = Some(Hold::new(top));
@@ -193,9 +187,7 @@ impl Stream {
                     self.entry(now, shared, (number, message), recall.behind.clone(), None);
                 entry.opened = foremost.contains(&entry.message.key.id).then_some(recall.began);
                 // An earlier stream had it before this one began.
-                if passed.contains(&entry.message.key.id) {
-                    entry.settled = entry.settled - (now - recall.began);
-                }
+                entry.settled = entry.settled - (now - recall.began);
                 self.add(now, shared, entry, true);
             }
             self.on_found(None);
