@@ -107,6 +107,12 @@ impl Held {
         last
     }
 
+    /// The keys of `message` and of its predecessors, as far as they are held.
+    pub fn lineage(&self, message: &Message) -> impl Iterator<Item = Key> {
+        let chain = self.numbers.get(&Name::of(message)).into_iter().flat_map(|it| self.chain(*it));
+        chain.map(|it| self.entries[&it].message.key)
+    }
+
     /// Those that hold lines up, in the order that they came.
     pub fn unclear(&self) -> impl Iterator<Item = &Entry> {
         let fronts = self.lines.keys().filter_map(|it| self.front(*it));

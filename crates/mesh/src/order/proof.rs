@@ -290,7 +290,10 @@ fn take_look(
     let dated = dated
         .filter(|_| !matches!(look, Look::Back(_)))
         .and_then(|it| Some((it.signs.age?, it.signs.clock)));
-    let line = held.iter().find(|it| it.message.key == key).map(|it| Sender::of(&it.message));
+    let last = held.iter().map(|it| &it.message).find(|it| it.key == key);
+    // A lap may be far older than a publish's deadline, and so meet a clock that was set back by more.
+    let lineage: Set<_> = last.into_iter().flat_map(|it| held.lineage(it)).collect();
+    let line = last.map(Sender::of);
     held.update(|it| {
         if bursts.contains(&it.message.key) {
             (it.settled, it.due) = (it.settled.min(now), it.due.min(now));
@@ -303,7 +306,8 @@ fn take_look(
             let longest = DEADLINE * u32::from(is_open(&it.message))
                 + CLOCK_STEP * u32::from(it.message.key != key);
             it.settled = it.settled.min(now + longest - age);
-            it.is_proven |= Some(clock + longest - age) <= it.lap;
+            it.is_proven |=
+                lineage.contains(&it.message.key) && Some(clock + longest - age) <= it.lap;
         }
         it.looks = it.looks.get(1..).unwrap_or_default();
         it.due = if it.looks.is_empty() { it.settled } else { it.due };
