@@ -21,7 +21,7 @@ Each row is one seed of `harborline.toml` on eight slow machines in the simulato
 | the same with 4.5% |  | 4,708 ms | 3,323 ms |
 
 From these I took the hold for harmless below some percent of failures. **That was wrong, and the simulator hid it.** On real processes the hold's sweeps began at 220 a second among 240 nodes, and made ten times the users' read packets.
-Three calm runs of three collapsed, with 86 to 95% acknowledged and a delivery p99 of 28 to 58 s, where 0.4.0 had 100% and 0.4 to 1.6 s. A predecessor that was a second late made each subscriber read, and each stream had a budget of its own.
+Three calm runs of three collapsed, with 86 to 95% acknowledged and a delivery p99 of 28 to 58 s, where 0.4.0 had 100% and 0.4 to 1.6 s. Each stream had a budget of its own, and I guessed that late predecessors used it.
 
 ## Options
 
@@ -45,10 +45,27 @@ With the overload and the cut, reads for order fell from 524 to 297. History too
 
 **Minutes.** A hold lasts until one read succeeds, and one sweep settles all. But a sweep counts only if it ends within 8 s, and the next was asked for at once, which could keep a long one from ending. A slow one is now followed by a pause of 8 s.
 
+## Restarts were the cause
+
+With those budgets, real runs still collapsed, at 206 sweeps a second. Every traced one was for the first message of a node that had just started: the sybils, with a new key every 2 s. The simulator's nodes know when they are new, and real ones did not.
+A sweep of under a second was refunded, so the load grew until they took a second.
+
+| change | why |
+|---|---|
+| In a topic with two messages in 30 s, only a sweep of under 200 ms is refunded | A crowd's reads then stop while its keepers are still quick. Quiet topics keep the second, or a far node would need minutes after a neighbour's restart. |
+| A live message proves an unnamed predecessor 30 s after the restart | A message that comes so late was trusted already. Named ones still need a read, since deliveries have been a minute late. |
+| A node that has just made its key names no unknown predecessor | It knows. This takes the cause out of the lab's calm runs too, so they no longer try the other two. |
+
+**Left.** Past the budget, a restarted node's messages in busy topics wait for up to 30 s, and their streams say that they are interrupted. Anybody who keeps restarting can cause that notice. An origin that saved how long it had been down could spare most of it.
+
+## A swap behind a clock that was set back
+
+One age stands for a line's earlier stamps. In chatty seed 178 of a branch, a line ran into messages from before a step back of 30 s, and their age proved one that a lap had met without its predecessor. A lap now proves only those that the dated one follows by name.
+
 ## A swap during an upgrade
 
 A keeper of 0.4.0 takes a message's envelope off when it carries it home from a closed chapter, as it may once two of its fellows have died. The message then follows nothing, and passes what a stream has yet to read in that chapter.
-That fits [both sightings](promise-verdicts-on-the-core-of-0.5.0.md#the-open-swap), whose records are gone, and a test shows it. Over chapters, a message with no envelope that is 4 s old now follows an unknown one.
+That fits [both sightings](promise-verdicts-on-the-core-of-0.5.0.md#the-open-swap), whose records are gone, and a test shows it. Over chapters, a message with no envelope that is 4 s old now follows an unknown one, while any store runs that release. Without that condition, one dead chapter held up every new sender.
 
 My first guess was a read of two keepers, which passes messages over until four answer. That needs a message which is over five minutes old, or a backlog, and is still open by reading.
 

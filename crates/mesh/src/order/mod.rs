@@ -63,7 +63,7 @@ struct Shared {
     overdue: Bucket,
     /// This node's own requests are queueing.
     is_strained: bool,
-    /// Cursors may name what they have passed, since the nodes that they will be taken to can read that.
+    /// No store runs release 0.4.0. So cursors may name what they have passed, which that cannot read.
     may_name: bool,
     /// This node's clock at the last tick.
     wall: Stamp,

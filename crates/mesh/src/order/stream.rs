@@ -334,6 +334,7 @@ impl Stream {
             self.aged = Some(now - SILENCE).filter(|it| *it > Instant(0));
         }
         if message.predecessor.is_none()
+            && !shared.may_name
             && cursor.bookmark.as_ref().is_some_and(|it| !is_backlog || it.doubted.is_some())
         {
             message.predecessor = if_carried(shared.wall - message.key.sent_at);

@@ -1,8 +1,11 @@
 //! A stream keeps the order of a sender whose messages lie in several parts of a topic.
 
-use base::{Key, Map, MessageId};
-use mesh::Call;
-use sim::{Blocks, Node, Settings};
+use std::sync::Arc;
+
+use base::{Key, Map, MessageId, Now};
+use checker::adversary::{Filter, Pass, filter};
+use mesh::{Call, Core, Frame, Machine, Output, Setup};
+use sim::{Blocks, Node, Settings, World};
 
 use super::backlogs::chapters;
 use super::{Busy, small_chapters};
@@ -66,10 +69,35 @@ fn predecessors_that_do_not_exist_cost_a_read_and_hide_nothing() {
     assert_eq!((late, busy.refused), ([[1, 0]; 2], 0));
 }
 
+/// Spreads no abilities, and so passes for a store of release 0.4.0.
+struct Modest;
+
+impl Filter for Modest {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !matches!(output, Output::Send { frame: Frame::Gossip(_), .. }) {
+            pass.outward(output);
+        }
+    }
+}
+
 /// A keeper of release 0.4.0 carries it with no envelope. The reader has missed the chapter.
 #[test]
 fn a_message_that_is_carried_home_bare_does_not_overtake_its_senders_last_in_the_chapter() {
-    let mut busy = Busy::new(Settings { stores: 30, ..small_chapters(41) });
+    let mut world = World::new(Settings { stores: 30, ..small_chapters(41) });
+    let stores: Vec<_> = world.stores().into_iter().map(|it| world.setup(it).clone()).collect();
+    let listed = stores
+        .iter()
+        .map(|it| (&*it.identity, it.credential.clone().unwrap(), it.address.unwrap()));
+    let directory = membership::mint::provision(&stores[0].charter, listed);
+    let undeclared = move |setup, now| -> Box<dyn Machine> {
+        Box::new(Core::new(Setup { directory: directory.clone(), ..setup }, now))
+    };
+    world.nodes().for_each(|node| world.set_build(node, Arc::new(undeclared.clone())));
+    let modest = move |setup, now| filter(undeclared(setup, now), Modest);
+    world.set_build(world.stores()[0], Arc::new(modest));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let mut busy = Busy::of(world);
     let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
     let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
     busy.publish(20, 20, 300);
