@@ -45,6 +45,8 @@ impl Directory {
 
     /// Whether `group` may use `needed`. That ends again if a keeper goes back, or an older store joins.
     pub fn all_can(&self, group: &Group, needed: Abilities) -> bool {
-        group.keepers.iter().all(|keeper| self.abilities(keeper).contains(needed))
+        let is_common = |bit| self.stores_by_ability().get(&bit) == Some(&self.len());
+        needed.bits().all(is_common)
+            || group.keepers.iter().all(|keeper| self.abilities(keeper).contains(needed))
     }
 }

@@ -87,11 +87,19 @@ impl Clocks {
     /// would refuse.
     pub fn is_shared(&self, now: Now, links: &Links, directory: &Directory) -> bool {
         self.shared.unwrap_or_else(|| {
+            let agrees = |id, link| is_timely(now.wall, self.read(now.instant, id, link));
+            // Mostly no store objects, and then hundreds need not be looked up.
+            if links
+                .iter()
+                .all(|(id, it)| agrees(id, it) || directory.live_store(&it.peer).is_none())
+            {
+                return true;
+            }
             let mut votes = Map::<_, i32>::default();
             for (id, link) in links.iter() {
                 if let Some(store) = directory.live_store(&link.peer) {
-                    let agrees = is_timely(now.wall, self.read(now.instant, id, link));
-                    *votes.entry(store.operator_seat()).or_default() += if agrees { 1 } else { -1 };
+                    *votes.entry(store.operator_seat()).or_default() +=
+                        if agrees(id, link) { 1 } else { -1 };
                 }
             }
             votes.values().map(|it| it.signum()).sum::<i32>() >= 0

@@ -58,9 +58,10 @@ impl Core {
     /// Has the keepers of `topic` ring this node. Answered by one [`Core::streams_on_watched`].
     pub(super) fn watch(&mut self, topic: TopicId) {
         // A node whose clock is wrong can still subscribe.
-        let ahead_ms = self.clocks.ahead_ms(self.now, &self.links).unwrap_or(0);
         let is_right = self.clocks.is_shared(self.now, &self.links, self.gossip.directory());
-        let error = Duration::from_millis(if is_right { 0 } else { ahead_ms.unsigned_abs() });
+        let ahead_ms =
+            if is_right { 0 } else { self.clocks.ahead_ms(self.now, &self.links).unwrap_or(0) };
+        let error = Duration::from_millis(ahead_ms.unsigned_abs());
         let sent_at = if ahead_ms > 0 { self.now.wall - error } else { self.now.wall + error };
         let (bells, cx) = &mut self.bells();
         let record = bells.watcher(cx, topic, sent_at);
