@@ -35,6 +35,7 @@ pub struct Keys {
 /// This node's part in all its handshakes.
 pub struct Noise {
     identity: Arc<Identity>,
+    resolver: Resolver,
     prologue: Vec<u8>,
     /// Follows from the node key, so that a restarted node can reset its old links.
     reset_key: [u8; 32],
@@ -43,7 +44,13 @@ pub struct Noise {
 impl Noise {
     pub fn new(identity: Arc<Identity>, network: NetworkId) -> Self {
         let reset_key = blake3::derive_key("ledgerpost 2 reset key", &identity.seed());
-        Self { identity, prologue: codec::encode(&("ledgerpost", VERSION, network)), reset_key }
+        let resolver = Resolver::new(&identity.exchange_secret());
+        Self {
+            identity,
+            resolver,
+            prologue: codec::encode(&("ledgerpost", VERSION, network)),
+            reset_key,
+        }
     }
 
     pub fn reset_token(&self, route: Route) -> Token {
@@ -55,10 +62,11 @@ impl Noise {
     }
 
     pub fn begin(&self, dialed: bool) -> Handshake {
-        let secret = self.identity.exchange_secret();
         let build = || {
-            let builder = snow::Builder::with_resolver(PATTERN.parse()?, Box::new(Resolver));
-            let builder = builder.local_private_key(&secret)?.prologue(&self.prologue)?;
+            let builder =
+                snow::Builder::with_resolver(PATTERN.parse()?, Box::new(self.resolver.clone()));
+            let builder =
+                builder.local_private_key(self.resolver.secret())?.prologue(&self.prologue)?;
             if dialed { builder.build_initiator() } else { builder.build_responder() }
         };
         Handshake(Box::new(build().expect("the pattern is supported, and has its key")))
