@@ -1,7 +1,7 @@
 //! Routes the publishes that wait their turn.
 
 use super::Core;
-use crate::api::{Command, Reply};
+use crate::api::{Command, DEADLINE, Reply};
 use crate::turns::Flight;
 
 impl Core {
@@ -18,7 +18,12 @@ impl Core {
                 }
             }
             let (client, mut cx, _) = self.client();
-            client.publish_together(&mut cx, placed, deadline);
+            // A lone publish has no order to keep, so it can share a bundle, if it has all of a bundle's time.
+            let can_share = placed.len() == 1 && deadline >= cx.net.now + DEADLINE;
+            match placed.pop_if(|_| can_share) {
+                Some((call, record)) => client.publish(&mut cx, call, record),
+                None => client.publish_together(&mut cx, placed, deadline),
+            }
         }
     }
 

@@ -198,6 +198,21 @@ fn they_do_so_though_more_wait_than_fit_one_bundle() {
 }
 
 #[test]
+fn lone_publishes_in_their_turn_share_bundles() {
+    let mut world = World::running(lossy(1, 3, 1));
+    let writer = world.relays()[0];
+    let before = world.traffic(writer).frames;
+    let calls = Vec::from_iter((0..300).map(|number| {
+        let record = world.seal(writer, world.now(), &topic(number), b"next");
+        world.command(writer, Command::PublishInTurn(record))
+    }));
+    assert!(calls.into_iter().all(|it| matches!(world.wait(it), Reply::Published(Ok(_)))));
+    // Alone, each would take three.
+    let frames = world.traffic(writer).frames - before;
+    assert!(frames < 450, "{frames}");
+}
+
+#[test]
 fn a_plain_publish_passes_none_that_wait_and_a_fast_sender_is_not_refused() {
     let wires = sim::Wires { jitter: Duration::ZERO, ..Default::default() };
     let mut world = World::running(Settings { wires, ..Settings::default() });
