@@ -27,6 +27,7 @@ export LLVM_PROFILE_FILE=$counts/%8m.profraw
 # Code that no run reaches is built for size. Most packets travel alone, so those weigh most.
 train workloads/harborline.toml --nodes 120 --cells 4 --rate 120 --duration-s 25
 train workloads/throughput.toml --rate 10000 --duration-s 4
+train workloads/rooms.toml --rate 500 --duration-s 4
 train workloads/history-cold.toml --duration-s 2
 "$profdata" merge --failure-mode=all -o "$counts/merged" "$counts"/*.profraw
 # See crates/ledgerpost/src/large_pages.rs.

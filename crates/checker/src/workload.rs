@@ -114,6 +114,10 @@ pub struct Traffic {
     // Turn it on to work on that path. See journal/the-node-stamps.md.
     #[serde(default)]
     pub numbered: bool,
+    /// The bench waits so long before the traffic. A node holds stamped publishes in its first
+    /// seconds, since each may be a retry.
+    #[serde(default)]
+    pub warm_up_s: u16,
     #[serde(default, rename = "burst")]
     pub bursts: Vec<Burst>,
 }

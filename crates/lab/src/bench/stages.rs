@@ -90,6 +90,7 @@ impl Bench {
         self.target.publish_past().await?;
         self.target.read_followed().await?;
         self.subscribe().await?;
+        tokio::time::sleep(Duration::from_secs(plan.workload.traffic.warm_up_s.into())).await;
         eprintln!(
             "subscribed after {:.1?}; {:?} of traffic",
             began.elapsed(),
