@@ -37,6 +37,8 @@ The general channel has no label, so it cannot have a partial index. The index t
 - At first the founder's key signed only the first owner's grant. Undoing a stolen owner then voided the room's name, and nobody could join. It now signs the name and the first channels too.
 - A fold first went by a message's position too, so that backdating could not get round a timeout. Under faults two nodes then disagreed for good about an honest post, which one
   had placed late. It now goes by the publish's time alone. A modified node gains a day by that, and is banned like any other.
+- Each member's count first checked every unread `@room` against the roster. After 5,000 of them from plain members, one deletion cost the node 128 to 142 ms for each member who asked.
+  They are now sifted once for all, which takes 3.8 to 4.8 ms a member (debug builds, three runs each in turn).
 - `room export ROOM` would have printed the account's secret key into a public archive whenever a script left `ROOM` empty. It is `--room ROOM`.
 
 ## What it costs

@@ -79,7 +79,10 @@ impl Engine {
             Output::Expire { room, before, except } => {
                 model.messages.timeline.expire(room, before, &except)?
             }
-            Output::Forget(room) => model.messages.forget(room)?,
+            Output::Forget(room) => {
+                self.unread.counts.forget_room(room);
+                model.messages.forget(room)?
+            }
             Output::RoomChanged(room) => {
                 model.messages.note_room_change(room);
                 model.forget_followers(Some(room));

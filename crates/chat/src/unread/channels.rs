@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use chat_store::timeline::{Part, Query};
+use chat_store::timeline::{ALWAYS, Part, Query};
 use rooms::text::Mention;
 use rooms::{AccountId, ChannelId, Position, Room, RoomId};
 
@@ -15,19 +15,66 @@ use crate::view::View;
 /// So many new messages are looked at, to spare counting the channels that have none.
 const GLANCE: usize = 64;
 
+/// One count looks at so many mentions, which may all be folded.
+const MAX_CHECKED: usize = 2 * MAX_UNREAD as usize;
+
+/// The timeline's revision, and how much the room had judged. Roles and rules say which mentions count.
+type Basis = (u64, usize);
+
+/// A community's latest `@room`s that count, each with its channel and its author. Anybody can write that by the
+/// thousand, so they are sifted once for all members.
+#[derive(Default)]
+pub(super) struct Calls {
+    found: BTreeMap<Position, (ChannelId, AccountId)>,
+    basis: Basis,
+    end: Position,
+}
+
 /// An account's last counts in one community, which the next go on from while that only grows.
 #[derive(Default)]
 pub(super) struct Tallies {
     channels: BTreeMap<ChannelId, answer::Unread>,
-    /// The timeline's revision, and how much the room had judged. Roles and rules say which mentions count.
-    basis: (u64, usize),
+    basis: Basis,
     end: Position,
 }
 
+impl Calls {
+    fn update(&mut self, view: View, room: &Room, basis: Basis) -> Result<()> {
+        if self.basis != basis {
+            *self = Self { basis, ..Self::default() };
+        }
+        let (timeline, mut new) = (view.timeline, Vec::new());
+        let end = timeline.room(room.id).end;
+        if self.end < end && timeline.may_mention(room.id, self.end) {
+            let query = Query::mentioning([(Mention::everybody(), ALWAYS)].into());
+            timeline.search(room.id, &query, self.end + 1..Position::MAX, |position, author| {
+                new.extend(room.has_moderated(author).then_some(position));
+                new.len() < MAX_CHECKED
+            })?;
+        }
+        for position in new {
+            let post = timeline.at(room.id, position)?.message.post;
+            let call = (position, (post.body.label.channel, post.author));
+            self.found.extend(room.is_by_moderator(&post).then_some(call));
+        }
+        while self.found.len() > MAX_CHECKED {
+            self.found.pop_first();
+        }
+        self.end = end;
+        Ok(())
+    }
+}
+
 impl Tallies {
-    pub fn count(&mut self, view: View, room: &Room) -> Result<Vec<ChannelUnread>> {
+    pub fn count(
+        &mut self,
+        view: View,
+        room: &Room,
+        calls: &mut Calls,
+    ) -> Result<Vec<ChannelUnread>> {
         let now = view.timeline.room(room.id);
         let basis = (now.revision, room.judged);
+        calls.update(view, room, basis)?;
         let mut old = std::mem::take(&mut self.channels);
         old.retain(|_, _| self.basis == basis);
         let grown = grown(view, room.id, self.end)?;
@@ -35,10 +82,15 @@ impl Tallies {
             let read = view.mark(room.id, id);
             let counts = match old.get(&id).filter(|it| it.read == read) {
                 Some(counts) if grown.as_ref().is_some_and(|it| !it.contains(&id)) => *counts,
-                Some(counts) => add(view, room.id, id, *counts, self.end.max(read))?,
-                None => {
-                    add(view, room.id, id, answer::Unread { read, ..Default::default() }, read)?
-                }
+                Some(counts) => add(view, room.id, calls, id, *counts, self.end.max(read))?,
+                None => add(
+                    view,
+                    room.id,
+                    calls,
+                    id,
+                    answer::Unread { read, ..Default::default() },
+                    read,
+                )?,
             };
             self.channels.insert(id, counts);
         }
@@ -63,6 +115,7 @@ fn grown(view: View, room: RoomId, after: Position) -> Result<Option<BTreeSet<Ch
 fn add(
     view: View,
     room: RoomId,
+    calls: &Calls,
     channel: ChannelId,
     mut counts: answer::Unread,
     after: Position,
@@ -75,18 +128,24 @@ fn add(
     if new == 0 && most > 0 || !view.timeline.may_mention(room, after) {
         return Ok(counts);
     }
+    let later =
+        calls.found.range(after + 1..).filter(|(_, it)| it.0 == channel && !except.contains(&it.1));
+    counts.mentions = MAX_UNREAD.min(counts.mentions + later.count() as u32);
     let mut query = Query::mentioning(view.aliases().as_ref().clone());
-    query.mentions.insert(Mention::everybody(), chat_store::timeline::ALWAYS);
     query.channel = Some(channel);
-    let mut failure = Ok(());
+    let (mut failure, mut left) = (Ok(()), MAX_CHECKED);
     view.timeline.search(room, &query, after + 1..Position::MAX, |position, author| {
-        if counts.mentions < MAX_UNREAD && !except.contains(&author) {
+        if counts.mentions < MAX_UNREAD
+            && !except.contains(&author)
+            && !calls.found.contains_key(&position)
+        {
+            left -= 1;
             match view.timeline.at(room, position).and_then(|it| view.is_mentioned_in(&it)) {
                 Ok(is_mentioned) => counts.mentions += u32::from(is_mentioned),
                 Err(error) => failure = Err(error),
             }
         }
-        failure.is_ok() && counts.mentions < MAX_UNREAD
+        failure.is_ok() && counts.mentions < MAX_UNREAD && left > 0
     })?;
     failure.map(|()| counts)
 }

@@ -7,7 +7,7 @@ use base::Map;
 use chat_store::timeline::Query;
 use rooms::{AccountId, Number, Position, RoomId};
 
-use super::channels::Tallies;
+use super::channels::{Calls, Tallies};
 use crate::answer::{MAX_UNREAD, RoomUnread, Unread};
 use crate::view::View;
 
@@ -17,6 +17,7 @@ pub struct Counts {
     /// The number at which each account last moved a mark.
     marked: Map<AccountId, Number>,
     communities: HashMap<AccountId, HashMap<RoomId, Tallies>>,
+    calls: HashMap<RoomId, Calls>,
 }
 
 /// The last count, which the next goes on from while the room only grows.
@@ -46,7 +47,7 @@ impl Counts {
         };
         let tallies =
             self.communities.entry(view.asker.account).or_default().entry(id).or_default();
-        let channels = tallies.count(view, room)?;
+        let channels = tallies.count(view, room, self.calls.entry(id).or_default())?;
         let sum =
             |of: fn(Unread) -> u32| MAX_UNREAD.min(channels.iter().map(|it| of(it.counts)).sum());
         let (unread, mentions) = (sum(|it| it.unread), sum(|it| it.mentions));
@@ -92,6 +93,11 @@ impl Counts {
     pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: Number) {
         self.tally(account, room).marked = number;
         self.marked.insert(account, number);
+    }
+
+    /// The node has dropped it.
+    pub fn forget_room(&mut self, room: RoomId) {
+        self.calls.remove(&room);
     }
 
     /// The account has changed, and may ignore other people or have other names.

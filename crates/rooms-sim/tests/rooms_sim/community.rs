@@ -293,6 +293,29 @@ fn a_call_to_the_room_that_races_its_senders_demotion_counts_everywhere_or_nowhe
 }
 
 #[test]
+fn a_message_counts_as_one_mention_though_it_calls_the_room_too_and_a_members_call_as_none() {
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        let cy = garden.join(&town, bob.node, "cy").await;
+        let mut ids = Vec::new();
+        for (who, words) in
+            [(ada, "@room and @bob"), (&cy, "@room"), (ada, "@room"), (&cy, "@room @bob")]
+        {
+            ids.push(garden.say(who, "seeds", words).await);
+            town.sleep(SOON).await;
+            counts(bob).await;
+        }
+        assert_eq!(counts(bob).await[2], json!(["seeds", 4, 3]));
+        assert_eq!(counts(&cy).await[2], json!(["seeds", 2, 2]));
+        garden.call(ada, "edit", json!({ "message": ids[2], "text": "nobody" })).await;
+        town.sleep(SOON).await;
+        assert_eq!(counts(bob).await[2], json!(["seeds", 4, 2]));
+        cy.call("ignore", json!({ "who": ada.id().await })).await;
+        assert_eq!(counts(&cy).await[2], json!(["seeds", 0, 0]));
+    });
+}
+
+#[test]
 fn a_report_reaches_moderators_and_ends_with_its_message_or_its_dismissal() {
     Town::run(network(), async |town| {
         let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;

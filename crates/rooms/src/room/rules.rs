@@ -20,6 +20,10 @@ impl Room {
         self.roster.person(post.author).could_send(&post.byline(), Some(Role::Moderator))
     }
 
+    pub fn has_moderated(&self, who: AccountId) -> bool {
+        self.roster.person(who).was_above(Role::Link)
+    }
+
     pub fn is_moderator(&self, who: AccountId) -> bool {
         self.roster.person(who).role() >= Some(Role::Moderator)
     }
