@@ -82,6 +82,9 @@ A resumed stream does not know what the last one gave, so each sender's first me
 
 The next thing to try is that keepers say up to which key a page's messages are over 8 s old. History's order then proves those with no further read, unless the lap is broken.
 
+**The slow reader of small pages is not the hold's.** Chatty seed 181 passed by chance after these changes, and 171 then failed in the same way. Its cursors name nothing. They lie within a lap behind a fast clock, and each page of about 20 messages takes 1 to 2 s.
+By reading, each lists and locates up to 2,048 keys, and forgets all that lie past its last message.
+
 ## Repeats after a keeper fails
 
 A keeper with no mark lists a cursor's own message, which might be a retry. It is now left out if another keeper vouches for it, and it had come before the cursor's marks as no retry.
