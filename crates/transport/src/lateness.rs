@@ -278,6 +278,10 @@ impl Lateness {
         self.has_cores && self.machine_load < IDLE
     }
 
+    pub fn is_loss_rare(&self) -> bool {
+        self.copy_share >= MOST_COPIES - 8.0 * COPIES_LOST
+    }
+
     pub fn is_full(&self) -> bool {
         self.machine_load >= FILLING.end
     }

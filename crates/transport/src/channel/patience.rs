@@ -14,11 +14,18 @@ const SILENCE: Duration = Duration::from_secs(2);
 const LONGEST_SILENCE: Duration = Duration::from_secs(8);
 /// Each of those grows by so many times the link's slowness.
 const SLOW_TRIPS: u32 = 8;
+/// Two tries in a row are seldom lost by chance. The peer is then away or behind, and more tries only cost
+/// both ends packets, on many links at once. So while it is unheard, each pause is so many times the last.
+const STEEP: u32 = 4;
 
 #[derive(Default)]
 pub struct Patience {
     strikes: u8,
+    /// Those since anything came from the peer.
+    unheard: u8,
     last: Instant,
+    /// The longest that the pause since then counts for, so that a node that was itself stopped blames nobody.
+    allowed: Duration,
     waited: Duration,
     /// The part of that since anything came from the peer.
     silent: Duration,
@@ -39,21 +46,29 @@ impl Patience {
         let extra = SLOW_TRIPS * self.slowness;
         let longest = LONGEST_PAUSE + extra;
         if self.strikes > 0 {
-            // No pause counts for more, so a node that was itself stopped blames nobody.
-            let pause = (now - self.last).min(longest);
+            let pause = (now - self.last).min(self.allowed.max(longest));
             (self.waited, self.silent) = (self.waited + pause, self.silent + pause);
         }
         // Ending a generation costs all its streams, so the shorter limit grows faster.
-        if self.silent >= SILENCE + 4 * extra || self.waited >= LONGEST_SILENCE + extra {
+        let left = (SILENCE + 4 * extra).saturating_sub(self.silent);
+        if left.is_zero() || self.waited >= LONGEST_SILENCE + extra {
             return Err(SILENT);
         }
-        let pause = (timeouts.ack + delay / 2).mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
+        let first = timeouts.ack + delay / 2;
+        let gentle = first.mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
+        let steep = first * STEEP.pow(self.unheard.min(8).into());
+        self.allowed = match timeouts.is_loss_rare {
+            true => steep.min(longest + LONGEST_PAUSE).min(left),
+            false => Duration::ZERO,
+        };
         (self.strikes, self.last) = (self.strikes.saturating_add(1), now);
-        Ok((pause + self.slowness * self.strikes.into()).min(longest).max(timeouts.ack))
+        self.unheard = self.unheard.saturating_add(1);
+        let gentle = (gentle + self.slowness * self.strikes.into()).min(longest);
+        Ok(gentle.max(self.allowed).max(timeouts.ack))
     }
 
     pub fn on_heard(&mut self) {
-        self.silent = Duration::ZERO;
+        (self.silent, self.unheard) = (Duration::ZERO, 0);
     }
 
     /// Whether tries have brought nothing at all for longer than slowness explains.
