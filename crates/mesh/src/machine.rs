@@ -161,6 +161,8 @@ pub enum Output {
         peer: NodeId,
         /// Neither end's work needs the link, so a busy peer answers others first.
         can_wait: bool,
+        /// A request has just lacked the link, so the peer answers however busy it is.
+        is_pressing: bool,
     },
     /// Sends `token` in one tiny packet, from a port that is not the node's own.
     CallBack {

@@ -218,13 +218,17 @@ impl Transport {
     /// If `peer` is there and has time, and no packet is lost, this is answered by [`Event::Up`] where
     /// both ends have kept their session, and else by [`Event::KnockAnswered`].
     pub fn knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId, can_wait: bool) {
+        self.knock_for(now, address, peer, if can_wait { Need::CanWait } else { Need::Usual });
+    }
+
+    fn knock_for(&mut self, now: Instant, address: SocketAddr, peer: NodeId, need: Need) {
         let address = socket::canonical(address);
         if self.knocked.len() >= MAX_KNOCKED {
             self.knocked.clear();
         }
         self.knocked.insert(address);
         self.review_pace(now);
-        self.send_knock(now, address, peer, if can_wait { Need::CanWait } else { Need::Usual });
+        self.send_knock(now, address, peer, need);
     }
 
     fn send_knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId, need: Need) {
@@ -579,7 +583,12 @@ impl Transport {
             Output::Dial { address, peer, is_pressing } => {
                 self.call(now, address, peer, is_pressing)
             }
-            Output::Knock { address, peer, can_wait } => self.knock(now, address, peer, can_wait),
+            Output::Knock { address, peer, is_pressing: true, .. } => {
+                self.knock_for(now, address, peer, Need::Pressing)
+            }
+            Output::Knock { address, peer, can_wait, .. } => {
+                self.knock(now, address, peer, can_wait)
+            }
             Output::CallBack { address, token } => self.call_back(now, address, token),
             Output::AwaitCalls(tokens) => self.awaited = tokens.into_iter().collect(),
             Output::Close { link } => self.close(now, link),

@@ -31,6 +31,7 @@ impl Core {
             Action::Serve(service) => self.serve(service),
             Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),
+            Action::Missed(keeper) => self.overlay(|overlay, cx| overlay.on_missed(cx, keeper)),
             Action::Outgrown { topic, size } => {
                 self.keeper.iter_mut().for_each(|keeper| keeper.narrow(topic, size))
             }

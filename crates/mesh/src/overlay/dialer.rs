@@ -67,7 +67,7 @@ impl Dial {
 
 impl Contact {
     pub(super) fn knock(self) -> Output {
-        Output::Knock { address: self.address, peer: self.id, can_wait: false }
+        Output::Knock { address: self.address, peer: self.id, can_wait: false, is_pressing: false }
     }
 }
 
@@ -81,6 +81,8 @@ struct Attempt {
     overdue: bool,
     /// The tries in a row, this one included.
     tries: u8,
+    /// When a request last had it knocked at out of turn.
+    hastened: Instant,
     /// Whether anybody is there, once it has ended.
     reply: Reply,
 }
@@ -181,7 +183,8 @@ impl Dialer {
                 }
                 let tries = last.map_or(1, |it| it.tries.saturating_add(1));
                 let (ended, pressing, reply) = (dial.knock, dial.pressing, Reply::None);
-                let attempt = Attempt { at: now, ended, pressing, overdue, tries, reply };
+                let attempt =
+                    Attempt { at: now, ended, pressing, overdue, tries, hastened: now, reply };
                 self.attempts.insert(dial.address, attempt);
             }
             chosen
@@ -221,7 +224,15 @@ impl Dialer {
     /// A neighbour's link has ended. It is likely down, so it gets a knock first.
     pub fn on_lost(&mut self, now: Instant, address: SocketAddr) {
         let (at, reply) = (now - REDIAL, Reply::None);
-        let lost = Attempt { at, ended: true, pressing: false, overdue: false, tries: 0, reply };
+        let lost = Attempt {
+            at,
+            ended: true,
+            pressing: false,
+            overdue: false,
+            tries: 0,
+            hastened: now,
+            reply,
+        };
         let attempt = self.attempts.entry(address).or_insert(lost);
         (attempt.tries, attempt.reply) = (0, reply);
     }
@@ -229,6 +240,15 @@ impl Dialer {
     /// This node was cut off, so the tries that failed say nothing of their peers.
     pub fn start_over(&mut self) {
         self.attempts.values_mut().for_each(|it| it.tries = 0);
+    }
+
+    /// Whether to knock at `address` out of turn, since a request lacks the keeper there. That costs
+    /// no more than its refusal, and spares the next request a wait of many seconds.
+    pub fn hasten(&mut self, now: Instant, address: SocketAddr) -> bool {
+        let is_due = |it: &&mut Attempt| {
+            it.ended && it.reply == Reply::None && it.tries > 0 && now - it.hastened > REDIAL
+        };
+        self.attempts.get_mut(&address).filter(is_due).map(|it| it.hastened = now).is_some()
     }
 
     /// Whether the latest try at `address` follows one that brought nothing.

@@ -64,7 +64,7 @@ pub use self::whereabouts::Whereabouts;
 use crate::api::Call;
 use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, ShortId};
 use crate::wire::meeting::{Contact, Note};
 
 /// Gathers the changes of one burst into one round of dialing.
@@ -274,6 +274,20 @@ impl Overlay {
     pub fn call(&mut self, now: Instant, contact: Contact) {
         self.absent.call(now, contact);
         self.dial_soon(now);
+    }
+
+    /// A request has found no link to one of our cell's keepers.
+    pub fn on_missed(&mut self, cx: &Context, keeper: ShortId) {
+        let peer = self.plan.keepers().iter().find(|id| ShortId::from(*id) == keeper);
+        let peer = peer.filter(|id| cx.links.to(*id).is_none() && !self.greetings.has(id));
+        if let Some(store) = peer.and_then(|id| cx.gossip.directory().live_store(id))
+            && !cx.links.is_cut_off()
+            && self.dialer.hasten(cx.now.instant, store.address)
+        {
+            let (address, peer) = (store.address, store.id);
+            let knock = Output::Knock { address, peer, can_wait: false, is_pressing: true };
+            self.actions.push_back(Action::Output(knock));
+        }
     }
 
     /// Works out our place again.
@@ -605,7 +619,9 @@ impl Overlay {
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));
             peer.inspect(|peer| self.absent.on_dialed(peer));
             self.actions.push_back(Action::Output(match peer.filter(|_| dial.knock) {
-                Some(peer) => Output::Knock { address, peer, can_wait: dial.can_wait },
+                Some(peer) => {
+                    Output::Knock { address, peer, can_wait: dial.can_wait, is_pressing: false }
+                }
                 None => Output::Dial { address, peer, is_pressing: dial.pressing },
             }));
             for address in Further::of(&dial, cx.gossip.directory(), &self.whereabouts) {

@@ -318,6 +318,9 @@ impl Transfer {
         }
         if let Some(leg) = chosen.iter().find(|leg| leg.keeper != me && link_to(leg).is_none()) {
             let (reason, word) = self.why_no_way(net, number, leg.keeper);
+            if (reason, word) == (Refusal::Unreachable, Word::FirstHand) {
+                self.actions.push_back(Action::Missed(leg.keeper));
+            }
             return self.refuse(
                 net,
                 number,

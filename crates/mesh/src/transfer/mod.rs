@@ -79,6 +79,8 @@ pub enum Action {
     Outcome(Ticket, Outcome),
     /// The link has stalled for so long that streams should leave it too.
     Dead(LinkId),
+    /// Work has failed for want of the link to this keeper, which we ought to have.
+    Missed(ShortId),
     /// A topic is using up one operator's allowance here, and needs chapters of this size.
     Outgrown {
         topic: base::TopicId,
