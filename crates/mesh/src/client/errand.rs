@@ -47,6 +47,8 @@ pub struct Task {
     pub deadline: Instant,
     /// It is new work, which waits at the gate.
     pub gated: bool,
+    /// A stream would try it again, and no publish or page waits for it.
+    pub is_for_stream: bool,
     /// It is a read that fails unless it [is sure](super::quorum::is_sure).
     pub insists: bool,
     /// It only spares its reader repeats, so it waits for no keeper to come back.
@@ -59,8 +61,19 @@ pub struct Task {
 
 impl Task {
     pub fn new(work: Work, whom: Whom, lane: Lane, deadline: Instant) -> Self {
-        let (gated, insists, is_optional, is_hurried, probes) = Default::default();
-        Self { work, whom, lane, deadline, gated, insists, is_optional, is_hurried, probes }
+        let (gated, is_for_stream, insists, is_optional, is_hurried, probes) = Default::default();
+        Self {
+            work,
+            whom,
+            lane,
+            deadline,
+            gated,
+            is_for_stream,
+            insists,
+            is_optional,
+            is_hurried,
+            probes,
+        }
     }
 
     pub fn kind(&self) -> Kind {
@@ -101,6 +114,8 @@ pub struct Errand {
     is_held: bool,
     /// A keeper has refused it for a change of group, or a catch-up.
     has_met_change: bool,
+    /// A keeper has shed it, or it has been late on a slow link.
+    pub has_met_load: bool,
     /// First hops that have let it down.
     avoid: ArrayVec<LinkId, 4>,
     /// What the latest attempt's relay has shown, if it has proven nothing.
@@ -129,6 +144,7 @@ impl Errand {
             is_late: false,
             is_held: false,
             has_met_change: false,
+            has_met_load: false,
             avoid,
             failure,
             suspect,
@@ -377,6 +393,7 @@ impl Errand {
         let is_held = failed.reason == Refusal::Unsettled
             && cx.net.links.get(failed.via).is_some_and(|it| cx.net.now - it.since < DEADLINE);
         self.is_held |= is_held;
+        self.has_met_load |= failed.reason == Refusal::Overloaded;
         self.has_met_change |= matches!(failed.reason, Refusal::CatchingUp | Refusal::StaleView);
         // A keeper's hold is mostly over before a detour would be, and relays hold a new member too.
         let is_passing = is_held && failed.word == Word::FirstHand;
@@ -467,6 +484,10 @@ impl Errand {
         }
         let silence = if strained { Refusal::Overloaded } else { Refusal::Unreachable };
         Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
+    }
+
+    pub fn longest_queue(&self) -> Duration {
+        self.queued[0]
     }
 
     /// The queue that its gate should heed. That of a lone slow keeper is left to the keeper's credit,

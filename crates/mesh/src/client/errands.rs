@@ -2,6 +2,7 @@
 
 mod bulk;
 mod regrouping;
+mod restraint;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use replica::PROOF_LIFE;
 
 use self::bulk::Bulk;
 use self::regrouping::Regrouping;
+use self::restraint::Restraint;
 use super::Context;
 use super::bars::Bars;
 use super::errand::{Errand, FOURTH_PATIENCE, Next, PAUSE, Task};
@@ -43,6 +45,7 @@ pub struct Errands<P> {
     /// Groups that have failed an errand for all its time, and have served none of its kind since.
     outages: Map<Need, Instant>,
     regrouping: Regrouping,
+    restraint: Restraint,
     bars: Bars,
     ended: VecDeque<Ended<P>>,
     /// Those that have just been left [waiting for a fourth keeper](Errand::awaits_fourth).
@@ -68,6 +71,8 @@ struct Entry<P> {
     wake: Instant,
     /// It makes no more attempts, and only waits for answers that are on their way.
     is_spent: bool,
+    /// What its [`Restraint`] has taken in advance.
+    stake: f64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,6 +107,7 @@ impl<P: Publishers> Errands<P> {
             spares_line: true,
             outages,
             regrouping: Regrouping::default(),
+            restraint: Restraint::default(),
             bars,
             ended,
             unsure,
@@ -112,9 +118,11 @@ impl<P: Publishers> Errands<P> {
         self.numbers += 1;
         let (now, number) = (cx.net.now, self.numbers);
         let (kind, gated, is_full) = (task.kind(), task.gated, self.table.len() >= MAX_ERRANDS);
+        let stake = if task.is_for_stream && gated { self.restraint.admit(now) } else { Some(0.0) };
+        let (is_full, stake) = (is_full || stake.is_none(), stake.unwrap_or_default());
         let stage = if gated { Stage::InLine } else { Stage::Free };
         let (errand, wake) = (Errand::new(task), Instant::MAX);
-        let entry = Entry { purpose, errand, stage, since: now, wake, is_spent: false };
+        let entry = Entry { purpose, errand, stage, since: now, wake, is_spent: false, stake };
         self.table.insert(number, Box::new(entry));
         if is_full {
             return self.go(cx, number, Next::End(Err(kind.backlogged())));
@@ -187,6 +195,7 @@ impl<P: Publishers> Errands<P> {
             Outcome::Over(over) => {
                 let gate = &mut self.gates[gate_of(errand.task.kind())];
                 let slowness = slowness(cx, errand, over);
+                errand.has_met_load |= slowness > TARGET;
                 let is_queued = slowness > TARGET && !hangs_on_one_keeper(errand);
                 if is_queued && entry.stage.takes_room() {
                     entry.stage = Stage::Queued;
@@ -361,6 +370,12 @@ impl<P: Publishers> Errands<P> {
         let unheard = result.is_err_and(|it| it.is_for_load() || errand.is_unanswered());
         if let Some(debt) = cx.transfer.debt(&cx.net).filter(|_| unheard) {
             result = Err(debt);
+        }
+        if errand.task.is_for_stream {
+            let (attempts, queued) = (errand.attempts, errand.longest_queue());
+            let has_met_load = errand.has_met_load || queued > TARGET || self.is_strained(now);
+            let outcome = restraint::Outcome { result, attempts, queued, has_met_load };
+            self.restraint.settle(now, entry.stake, outcome);
         }
         let gate = &mut self.gates[gate_of(errand.task.kind())];
         if entry.stage.takes_room() {

@@ -275,7 +275,11 @@ impl Client {
     pub fn watch(&mut self, cx: &mut Context, topic: TopicId, watcher: Record) {
         let task =
             self.task(cx, Work::Store(watcher.into()), Whom::Any, cx.net.now + DEADLINE, None);
-        self.errands.start(cx, Purpose::Watch(topic), Task { gated: true, ..task });
+        self.errands.start(
+            cx,
+            Purpose::Watch(topic),
+            Task { gated: true, is_for_stream: true, ..task },
+        );
     }
 
     /// That of this node's latest request.
@@ -376,7 +380,9 @@ impl Client {
                     let insists = paging.insists() && !matches!(task.whom, Whom::Exactly(_));
                     let (gated, is_optional) = (paging.is_new(), paging.is_locating());
                     let is_hurried = paging.is_hurried(cx.net.now);
-                    let task = Task { gated, insists, is_optional, is_hurried, ..task };
+                    let is_for_stream = paging.is_for_stream();
+                    let task =
+                        Task { gated, is_for_stream, insists, is_optional, is_hurried, ..task };
                     self.errands.start(cx, Purpose::History(paging), task);
                 }
                 history::Action::AskSlice { slice, call, read, keeper, deadline } => {

@@ -27,6 +27,10 @@ impl Paging {
         self.rounds == 1
     }
 
+    pub fn is_for_stream(&self) -> bool {
+        self.reader.stream().is_some() || self.call().is_some_and(|it| it.number >= Call::ORDER)
+    }
+
     /// Whether it is refused where it cannot be sure. A stream goes on, with a cursor that leads back.
     pub fn insists(&self) -> bool {
         matches!(
