@@ -400,6 +400,17 @@ mod tests {
     }
 
     #[test]
+    fn requests_have_a_lost_keeper_knocked_at_about_once_a_second_until_it_answers() {
+        let (mut dialer, lost) = (Dialer::default(), Dial { knock: true, ..dials(0..1)[0] });
+        dialer.on_lost(Instant(1_000_000), lost.address);
+        assert_eq!(dialer.choose(Instant(1_000_000), 200, vec![lost]).len(), 1);
+        let hastened = (10..70).filter(|at| dialer.hasten(Instant(at * 100_000), lost.address));
+        assert_eq!(Vec::from_iter(hastened), [21, 32, 43, 54, 65]);
+        assert!(dialer.on_knock_answered(lost.address));
+        assert!(!dialer.hasten(Instant(9_000_000), lost.address));
+    }
+
+    #[test]
     fn unanswered_dials_fill_the_window_for_a_while() {
         let mut dialer = Dialer::default();
         let made =

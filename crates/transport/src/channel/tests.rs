@@ -334,6 +334,19 @@ fn a_dead_peer_is_overdue_at_once_and_given_up_in_seconds() {
 }
 
 #[test]
+fn a_dead_peer_is_tried_five_times_unless_the_line_loses_much() {
+    let tries = [0, 100].map(|losses| {
+        let mut pair = Pair::new(|_| true);
+        (0..losses).for_each(|_| pair.ends[0].node.on_loss(voice()));
+        pair.send(0, request(), 0, 100);
+        pair.run(3000 * MS);
+        assert_eq!(pair.ends[0].broken, Some(SILENT));
+        pair.packets
+    });
+    assert_eq!(tries, [5, 9]);
+}
+
+#[test]
 fn a_peer_that_reads_nothing_is_sent_no_more_than_the_window_and_is_not_overdue() {
     let mut pair = Pair::new(|_| false);
     pair.ends[1].reading = false;
