@@ -52,6 +52,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 ## Overload
 
+- [What a fault costs the others, on real processes](what-a-fault-costs-the-others.md)
 - [Work is shed by class, with no estimate of capacity](shedding-load.md)
 - [Work is refused where it starts](admission-at-the-origin.md)
 - [One window, one grant of credit and one budget for retries](one-window-one-budget.md)

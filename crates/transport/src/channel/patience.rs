@@ -16,7 +16,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(8);
 const SLOW_TRIPS: u32 = 8;
 /// Two tries in a row are seldom lost by chance. The peer is then away or behind, and more tries only cost
 /// both ends packets, on many links at once. So while it is unheard, each pause is so many times the last.
-const STEEP: u32 = 4;
+const STEEP: u32 = 3;
 
 #[derive(Default)]
 pub struct Patience {
@@ -57,8 +57,10 @@ impl Patience {
         let first = timeouts.ack + delay / 2;
         let gentle = first.mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
         let steep = first * STEEP.pow(self.unheard.min(8).into());
+        // It puts off neither the end, nor the news that the peer is silent.
+        let next = if self.is_silent() { left } else { extra - self.silent };
         self.allowed = match timeouts.is_loss_rare {
-            true => steep.min(longest + LONGEST_PAUSE).min(left),
+            true => steep.min(longest + LONGEST_PAUSE).min(next),
             false => Duration::ZERO,
         };
         (self.strikes, self.last) = (self.strikes.saturating_add(1), now);

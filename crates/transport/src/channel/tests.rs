@@ -334,7 +334,7 @@ fn a_dead_peer_is_overdue_at_once_and_given_up_in_seconds() {
 }
 
 #[test]
-fn a_dead_peer_is_tried_five_times_unless_the_line_loses_much() {
+fn a_dead_peer_is_tried_less_often_unless_the_line_loses_much() {
     let tries = [0, 100].map(|losses| {
         let mut pair = Pair::new(|_| true);
         (0..losses).for_each(|_| pair.ends[0].node.on_loss(voice()));
@@ -343,7 +343,7 @@ fn a_dead_peer_is_tried_five_times_unless_the_line_loses_much() {
         assert_eq!(pair.ends[0].broken, Some(SILENT));
         pair.packets
     });
-    assert_eq!(tries, [5, 9]);
+    assert_eq!(tries, [7, 10]);
 }
 
 #[test]
