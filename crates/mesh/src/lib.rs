@@ -37,4 +37,3 @@ pub use wire::grid::Cell;
 pub use wire::{bell, frame, keeping, meeting, proof};
 
 pub use crate::core::{Core, is_anothers, is_foreign};
-pub mod trace;

@@ -225,8 +225,7 @@ impl Lateness {
 
     /// How long a packet may now wait to be read. Each acknowledgement tells the peer.
     pub fn backlog(&self, now: Instant) -> Duration {
-        let floor = if self.machine_load < 0.96 { 0 } else if mesh::trace::on("S40") { 40 } else if mesh::trace::on("S120") { 120 } else { 0 };
-        self.waits.bound(now).max(2 * self.lasting.1.at(now)).max(Duration::from_millis(floor))
+        self.waits.bound(now).max(2 * self.lasting.1.at(now))
     }
 
     pub fn lag(&self, now: Instant) -> Duration {
@@ -280,7 +279,7 @@ impl Lateness {
     }
 
     pub fn is_loss_rare(&self) -> bool {
-        !mesh::trace::on("OLD") && self.copy_share >= MOST_COPIES - 8.0 * COPIES_LOST
+        self.copy_share >= MOST_COPIES - 8.0 * COPIES_LOST
     }
 
     pub fn is_full(&self) -> bool {

@@ -449,7 +449,6 @@ impl Transport {
         self.resting.remove(&peer);
         let link = self.links.insert(|id| Link::new(now, id, session, finish, self.keep_alive));
         tracing::debug!(%address, %peer, dialed, "a link is up");
-        mesh::trace::count(&["link.up"]);
         self.events.push_back(Event::Up {
             link: link.id,
             peer,
@@ -478,7 +477,6 @@ impl Transport {
         self.events.extend(news.map(|delay| Event::Backlog { link: id, delay }));
         let overdue = link.channel.is_overdue();
         if std::mem::replace(&mut link.overdue, overdue) != overdue {
-            if overdue { mesh::trace::count(&["link.overdue", ["0","1","2","3","4","5","6","7","x"][((link.session.route.address.port().saturating_sub(7000) / 200) as usize).min(8)]]); }
             self.events.push_back(Event::Overdue { link: id, overdue });
         }
     }
@@ -508,7 +506,6 @@ impl Transport {
         local_ip: Option<IpAddr>,
         packet: &[u8],
     ) {
-        mesh::trace::count(&["plain", match Packet::parse(packet) { Some(Packet::Short(Head { body: Body::Knock(_), .. }, _)) => "knock", Some(Packet::Short(Head { body: Body::Reset(_), .. }, _)) => "reset", Some(Packet::Short(Head { body: Body::Here, .. }, _)) => "here", Some(Packet::Call(_, c)) => if c.attempt & packet::PRESSING != 0 { "pcall" } else { "call" }, _ => "reply" }]);
         self.traffic.count(Kind::Handshake, packet.len());
         self.writers.on_sent(now, packet.len());
         let mut train = Train::new((&mut self.socket, &mut self.buffer), now, to, local_ip);

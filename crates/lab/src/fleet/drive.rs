@@ -128,10 +128,8 @@ pub async fn drive(
         let offer = driver.clone().offer_these(schedule.into_iter());
         let offer = bounded("the traffic", duration, offer, &mut unobserved);
         let (_, spent, agreed) = tokio::join!(offer, measure, agree);
-        if std::env::var("QUICK").is_ok() { tokio::time::sleep(Duration::from_secs(4)).await; } else {
         driver.clone().await_deliveries().await;
         driver.clone().drain().await;
-        }
         (spent, agreed)
     };
     let started = node::files::read_json(&dir.join(START))?;

@@ -118,7 +118,7 @@ impl<P: Publishers> Errands<P> {
         self.numbers += 1;
         let (now, number) = (cx.net.now, self.numbers);
         let (kind, gated, is_full) = (task.kind(), task.gated, self.table.len() >= MAX_ERRANDS);
-        let stake = if task.is_for_stream && gated && !crate::trace::on("NOR") { self.restraint.admit(now) } else { Some(0.0) };
+        let stake = if task.is_for_stream && gated { self.restraint.admit(now) } else { Some(0.0) };
         let (is_full, stake) = (is_full || stake.is_none(), stake.unwrap_or_default());
         let stage = if gated { Stage::InLine } else { Stage::Free };
         let (errand, wake) = (Errand::new(task), Instant::MAX);

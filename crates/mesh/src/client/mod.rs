@@ -238,7 +238,6 @@ impl Client {
         if let Reader::User { call, .. } = reader {
             self.sessions.on_request(cx.net.now, call.user());
         }
-        if crate::trace::on("NOORDER") && matches!(reader, Reader::User { call, .. } if call.number >= Call::ORDER) { return self.answer(cx, reader, Box::new(Err(Refusal::Backlogged))); }
         match self.admit(cx, topic.id()) {
             Ok(()) => self.in_history(cx, |it, at| it.read(at, reader, topic, extent, feeding)),
             Err(reason) => self.answer(cx, reader, Box::new(Err(reason))),
@@ -362,9 +361,6 @@ impl Client {
         let now = cx.net.now;
         self.errands.tick(now, cx.transfer.hidden_queue(), trip);
         self.history.tick(now);
-        crate::trace::tick();
-        if self.is_strained(now) { crate::trace::count(&["strained"]); }
-        if cx.transfer.hidden_queue() > Duration::from_millis(100) { crate::trace::count(&["hidden"]); }
         self.retries.tick(now);
     }
 
@@ -500,26 +496,6 @@ impl Client {
                 _ => 0,
             };
             bundle.iter().for_each(|it| self.retries.on_failed(now, it, cut_short));
-        }
-        {
-            let what = match &purpose {
-                Purpose::Publish(_) | Purpose::Retry(..) => "pub",
-                Purpose::History(p) if p.is_users() => if p.is_new() { "page" } else { "page2" },
-                Purpose::History(p) if p.call().is_some_and(|it| it.number >= Call::ORDER) => if p.is_new() { "order" } else { "order2" },
-                Purpose::History(p) if p.call().is_some() => if p.is_new() { "sread" } else { "sread2" },
-                Purpose::History(p) => if p.is_new() { "sweep" } else { "sweep2" },
-                Purpose::Slice(_) => "slice", Purpose::Inquiry(_) => "inq", Purpose::Consultation(_) => "cons",
-                Purpose::Watch(_) => "watch", Purpose::Probe => "probe",
-            };
-            crate::trace::count(&["errand", what, if result.is_ok() { "ok" } else { "err" }]);
-            for _ in 0..errand.attempts { crate::trace::count(&["attempt", what]); }
-            let took = if errand.attempts > 0 { (cx.net.now - errand.started).as_millis() } else { 0 };
-            if matches!(what, "sweep" | "sread" | "sread2") && errand.attempts > 0 {
-                crate::trace::line(|| format!("STR {what} {:04x} {result:?} att={} took={took} | {}", errand.task.work.topic().prefix() >> 48, errand.attempts, errand.quorum.tell(cx.net.directory)));
-            }
-            if matches!(what, "pub" | "page" | "page2" | "slice") && (result.is_err() || took > 300) {
-                crate::trace::line(|| format!("{what} {result:?} att={} took={took} strained={} hidden={} | {}", errand.attempts, self.is_strained(cx.net.now), cx.transfer.hidden_queue().as_millis(), errand.quorum.tell(cx.net.directory)));
-            }
         }
         let purpose = match purpose {
             Purpose::Retry(calls, _) => Purpose::Publish(calls),

@@ -54,7 +54,6 @@ pub fn plan(
     let own = if lacks_credit || may_be_cut_off { own_position_in(cx, rng, cell) } else { None };
     cx.transfer.expect_probe(id, own.is_some());
 
-    crate::trace::count(&["probe", if !link.member { "stranger" } else if needs_evidence { "evidence" } else if own.is_some() { "own" } else { "read" }, if link.trials > 0 && cx.net.now == link.tried_at { "vet" } else { "" }]);
     let position = own.unwrap_or_else(|| cell.pick(rng.u64(..)));
     let topic = TopicId((u128::from(position) << 64 | u128::from(rng.u64(..))).to_be_bytes());
     if own.is_none() && !needs_evidence {

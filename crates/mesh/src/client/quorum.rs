@@ -134,9 +134,6 @@ impl Quorum {
         self.thorough && self.keepers.iter().all(refuses)
     }
 
-    pub fn tell(&self, d: &membership::Directory) -> String {
-        self.keepers.iter().map(|k| format!("m{}:{}", d.live_store(&k.id).map_or(99, |s| (s.address.port() - 7000) / 200), if k.proven.is_some() { "ok".into() } else { format!("{}{}{}/{}", if k.out {"out-"} else {""}, if k.waiting {"wait-"} else {""}, k.cause.map_or("-".into(), |c| format!("{:?}-{:?}", c.1, c.0)), k.strikes) })).collect::<Vec<_>>().join(" ")
-    }
     pub fn view(&self) -> Option<View> {
         self.view
     }

@@ -215,7 +215,7 @@ impl Core {
             out: Vec::new(),
         };
         saved.take(Shelf::Voided).iter().for_each(|it| core.save(Shelf::Voided, &it.0, None));
-        *core.chapters.senders_mut() = Senders::new(restarted.filter(|_| !crate::trace::on("NOSYB")));
+        *core.chapters.senders_mut() = Senders::new(restarted);
         if let Some(note) = saved.take_one(Shelf::Senders) {
             // After a crash it would name messages that are no longer the last.
             core.save(Shelf::Senders, &[], None);

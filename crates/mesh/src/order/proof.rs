@@ -189,8 +189,6 @@ impl Reading {
                 Kind::Sweep
             }
         };
-        crate::trace::count(&["orderbegin", match kind { Kind::Sweep => "sweep", Kind::Probe(_) => "probe", Kind::Look(_, Look::Back(_), ..) => "back", _ => "date" }]);
-        crate::trace::line(|| format!("ORD {} held={} n={} sent={} pred={:?} behind={} haste={may_hasten} wait={}", stream.topic.name(), (now - first.came).as_millis(), due.len(), first.message.key.sent_at.0 / 1000, first.message.predecessor.map(|it| (it.id.is_some(), it.standing)), stream.may_be_behind, stream.can_wait));
         self.under_way = Some((kind, now));
         self.has_looked = matches!(kind, Kind::Look(..));
         match kind {

@@ -162,7 +162,6 @@ impl Overlay {
         };
         self.unsaved |= member && (link.is_neighbour() || !agreed);
         cx.links.insert(now, id, link);
-        crate::trace::count(&["hello", &format!("{role:?}"), if member { "m" } else { "s" }]);
         let rank = cx.ledger.standing(account).rank();
         self.actions.push_back(Action::Output(Output::Rank { link: id, rank }));
         self.tell_place(id, role.into(), Contacts::new());

@@ -613,7 +613,6 @@ impl Overlay {
         let now = cx.now.instant;
         for dial @ Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
             self.entries.on_dialed(now, address);
-            crate::trace::count(&["dial", if dial.knock { "knock" } else if dial.pressing { "pressing" } else if dial.in_doubt { "doubt" } else { "plain" }, if peer.is_some_and(|p| self.absent.contains(&p)) { "absent" } else if peer.is_some_and(|p| self.plan.keepers().contains(&p)) { "keeper" } else if peer.is_some_and(|p| self.shortcuts.dials(cx.gossip.directory()).any(|it| it.peer == Some(p))) { "shortcut" } else { "other" }]);
             if dial.knock && self.dialer.is_retrying(address) {
                 self.actions.push_back(Action::Unanswered(address));
             }

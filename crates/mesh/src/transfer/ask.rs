@@ -121,7 +121,6 @@ impl Transfer {
         if let Job { asker: Asker::Neighbour(bill), order, .. } = &mut self.jobs[&job] {
             bill.on_passed(net, &order.work);
         }
-        crate::trace::count(&["ask", if kind.is_read { "read" } else { "write" }, if own { "own" } else { "fwd" }, ["0", "1", "2", "3"][relays as usize]]);
         self.send(id, Frame::Request(request));
         Ok(())
     }

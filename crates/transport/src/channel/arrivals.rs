@@ -83,7 +83,6 @@ impl Arrivals {
         Ok(true)
     }
 
-    pub fn has(&self, n: u64) -> bool { n < self.below || self.ranges.iter().any(|it| it.contains(&n)) }
     fn insert(&mut self, number: u64) -> bool {
         let at = self.ranges.partition_point(|range| range.end <= number);
         if number < self.below || self.ranges.get(at).is_some_and(|it| it.contains(&number)) {

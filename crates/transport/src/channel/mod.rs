@@ -104,10 +104,6 @@ pub struct Channel {
     /// A segment that deserved a copy has got none. A short packet follows it, and shows its loss.
     tail: bool,
     overdue: bool,
-    last_in: &'static str,
-}
-fn tname(t: Timing) -> &'static str {
-    match t { Timing::Overdue => "overdue", Timing::Never => "never", Timing::WhenQuiet(_) => "quiet", Timing::WithAnswer(_) => "answer", Timing::Within(d) if d == Delay::default() => "now", Timing::Within(_) => "within" }
 }
 
 /// One packet to send.
@@ -142,7 +138,6 @@ impl Channel {
             clean_segments: 0,
             tail: false,
             overdue: false,
-            last_in: "",
         }
     }
 
@@ -304,12 +299,6 @@ impl Channel {
             (Some(_), _) => Kind::Ping,
             (None, _) => Kind::Ack,
         };
-        let purpose = needs.map_or("", |it| Purpose::NAMES[it.purpose as usize]);
-        match (&segment, kind) {
-            (_, Kind::Resend) => mesh::trace::count(&["resend", purpose, if self.overdue { "overdue" } else if self.flight.has_timed_out() { "timeout" } else { "gap" }]),
-            (Some(it), _) => mesh::trace::count(&["seg", purpose, tname(it.timing)]),
-            _ => mesh::trace::count(&["ack", if !self.arrivals.is_ack_due(now) { "tail" } else if !self.arrivals.is_awaited() && self.last_in != "overdue" { "chase" } else { self.last_in }]),
-        }
         let mut contents = Contents { ack: None, segment };
         if kind == Kind::Resend {
             self.pace(now, codec::encoded_len(&contents));
@@ -420,7 +409,6 @@ impl Channel {
         }
         let timeouts = self.trip.timeouts(now, node);
         let is_bare = segment.is_none();
-        if let Some(it) = &segment { if it.timing != Timing::Never { self.last_in = tname(it.timing); } if it.timing == Timing::Overdue { mesh::trace::count(&["got_resend", if self.arrivals.has(it.number) { "dup" } else { "new" }]); } }
         let asked_again = newest && segment.as_ref().is_some_and(|it| it.timing == Timing::Overdue);
         if let Some(Segment { number, timing, chunks }) = segment
             && self.arrivals.on_segment(now, number, timing)?

@@ -77,7 +77,6 @@ impl Transport {
         let session = self.remove(id)?.into_session();
         let route = session.route;
         tracing::debug!(address = %route.address, "a link rests");
-        mesh::trace::count(&["link.rest", ["0","1","2","3","4","5","6","7","x"][((route.address.port().saturating_sub(7000) / 200) as usize).min(8)]]);
         self.resting.insert(session);
         Some(route)
     }
@@ -161,7 +160,6 @@ impl Transport {
         self.review_pace(now);
         let id = self.links.insert(|id| Link::new(now, id, session, None, self.keep_alive)).id;
         tracing::debug!(address = %route.address, %peer, "a link is renewed");
-        mesh::trace::count(&["link.renew"]);
         let address = route.address;
         self.events.push_back(Event::Up { link: id, peer, address, dialed, is_renewed: true });
         Some(id)

@@ -39,8 +39,6 @@ impl Restraint {
 
     pub fn settle(&mut self, now: Instant, stake: f64, outcome: Outcome) {
         let cost = match outcome.result {
-            Ok(()) if outcome.queued >= Duration::from_millis(200) && crate::trace::on("Q200") => 3.0,
-            Ok(()) if outcome.has_met_load && crate::trace::on("QL") => 3.0,
             Ok(()) if outcome.queued < SHEDDING => -EARNED,
             Ok(()) => 1.0,
             Err(_) if outcome.has_met_load => IN_VAIN * f64::from(outcome.attempts),

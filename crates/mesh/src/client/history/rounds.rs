@@ -22,7 +22,6 @@ const LISTING_GROWTH: usize = 16;
 const DATING_ROUNDS: u32 = 4;
 
 impl Paging {
-    pub fn is_users(&self) -> bool { matches!(self.reader, Reader::User { ticket: None, call, .. } if call.number < Call::INNER && call.user() != 0) }
     /// Whether no work has gone into it yet.
     pub fn is_new(&self) -> bool {
         self.rounds == 1
