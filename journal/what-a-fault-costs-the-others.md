@@ -35,14 +35,18 @@ Each row is one run of the faults alone, on a network a minute old and a host th
 | the same, and a full machine's nodes state a backlog of 120 ms | 5.5% | 202 | 70 | 9.7 |
 | the three changes, and no node says that it has restarted | **1.1%** | 170 | 37 | 7.8 |
 | the same, with that backlog | 2.7% | 163 | 37 | 8.5 |
+| 50147a31, whose new keys name no doubt, with the three changes and threefold pauses | 2.5% | 175 | 39 | 9.1 |
 
 | change | by itself |
 |---|---|
-| Pauses between tries grow fourfold while the peer is unheard, unless the line loses much. | Five packets for nine. Resends on silent links fell from 1,330 a second to 690 after the death. |
+| Pauses between tries grow fourfold while several links are silent. | Five tries for nine. In its first form, which the table has, resends on silent links fell from 1,330 a second to 690 after the death. |
 | A request that lacks a keeper's link has it knocked at, and the keeper answers whatever its pace. | Not measured alone. With all three, returning stores had their clients after 5 to 7 s. |
 | A budget for what streams ask in vain under load. | Beside an early form of watchers, which overloaded the network before any fault, failures fell from 64% to 28%. It does not stop reads that succeed, so it did not cure the sweeps. |
 
 The budget charges failures, and not queues. Reasoned: a home's full uplink or one slow machine in twenty would otherwise hold all its streams for good.
+
+**The first form grew its pauses on any silent link.** Five lost packets in a row then ended a link, which a test forbids. Growing threefold, it failed `slow_machines_recover_within_three_seconds…`, at 3.5 s.
+Over six seeds that took 0.7 to 3.5 s, against 1.1 to 6.4 without it, and two of each missed. So that test passes by its seed. Its late runs have a crowd's sweeps of the busiest topic.
 
 **Not kept: a backlog for the whole machine.** The kernel runs a light relay at once, so it never slows down for the stores beside it. Stating a backlog at 96% of load was to merge its packets and pace its links. It won one run and lost one.
 

@@ -105,6 +105,8 @@ pub struct Lateness {
     lasting: (Duration, Fading),
     /// That of the packets which are being read.
     pub last_wait: Duration,
+    /// How many are overdue.
+    pub silent_links: usize,
     /// Whether it runs on more than one core.
     pub has_cores: bool,
     /// How busy its machine is, from zero to one, and the part of the next spare packet that this has earned.
@@ -134,6 +136,7 @@ impl Default for Lateness {
             waits,
             lasting: Default::default(),
             last_wait: Duration::ZERO,
+            silent_links: 0,
             has_cores: false,
             machine_load: 0.0,
             load_earned: 0.0,
@@ -278,8 +281,9 @@ impl Lateness {
         self.has_cores && self.machine_load < IDLE
     }
 
-    pub fn is_loss_rare(&self) -> bool {
-        self.copy_share >= MOST_COPIES - 8.0 * COPIES_LOST
+    /// Whether several peers are silent at once, which the line's losses do not explain.
+    pub fn is_outage(&self) -> bool {
+        self.silent_links > 1 && self.copy_share >= MOST_COPIES - 8.0 * COPIES_LOST
     }
 
     pub fn is_full(&self) -> bool {

@@ -300,6 +300,7 @@ impl Transport {
     fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let link = self.links.remove(id)?;
         self.lateness.on_link_down(id);
+        self.lateness.silent_links -= usize::from(link.overdue);
         if matches!(link.phase, Phase::Up | Phase::Ending) {
             self.events.push_back(Event::Down { link: id });
         }
@@ -477,6 +478,10 @@ impl Transport {
         self.events.extend(news.map(|delay| Event::Backlog { link: id, delay }));
         let overdue = link.channel.is_overdue();
         if std::mem::replace(&mut link.overdue, overdue) != overdue {
+            match overdue {
+                true => self.lateness.silent_links += 1,
+                false => self.lateness.silent_links -= 1,
+            }
             self.events.push_back(Event::Overdue { link: id, overdue });
         }
     }

@@ -14,9 +14,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 const LONGEST_SILENCE: Duration = Duration::from_secs(8);
 /// Each of those grows by so many times the link's slowness.
 const SLOW_TRIPS: u32 = 8;
-/// Two tries in a row are seldom lost by chance. The peer is then away or behind, and more tries only cost
-/// both ends packets, on many links at once. So while it is unheard, each pause is so many times the last.
-const STEEP: u32 = 3;
+/// In an outage, tries on all the dead links would fill a machine. So each pause is then so many times the last.
+const STEEP: u32 = 4;
 
 #[derive(Default)]
 pub struct Patience {
@@ -59,8 +58,8 @@ impl Patience {
         let steep = first * STEEP.pow(self.unheard.min(8).into());
         // It puts off neither the end, nor the news that the peer is silent.
         let next = if self.is_silent() { left } else { extra - self.silent };
-        self.allowed = match timeouts.is_loss_rare {
-            true => steep.min(longest + LONGEST_PAUSE).min(next),
+        self.allowed = match timeouts.is_outage {
+            true => steep.min(2 * LONGEST_PAUSE).min(next),
             false => Duration::ZERO,
         };
         (self.strikes, self.last) = (self.strikes.saturating_add(1), now);

@@ -334,16 +334,17 @@ fn a_dead_peer_is_overdue_at_once_and_given_up_in_seconds() {
 }
 
 #[test]
-fn a_dead_peer_is_tried_less_often_unless_the_line_loses_much() {
-    let tries = [0, 100].map(|losses| {
+fn a_dead_peer_is_tried_less_often_among_others_unless_the_line_loses_much() {
+    let tries = [(2, 0), (1, 0), (2, 100)].map(|(silent_links, losses)| {
         let mut pair = Pair::new(|_| true);
+        pair.ends[0].node.silent_links = silent_links;
         (0..losses).for_each(|_| pair.ends[0].node.on_loss(voice()));
         pair.send(0, request(), 0, 100);
         pair.run(3000 * MS);
         assert_eq!(pair.ends[0].broken, Some(SILENT));
         pair.packets
     });
-    assert_eq!(tries, [7, 10]);
+    assert_eq!(tries, [6, 10, 10]);
 }
 
 #[test]

@@ -30,8 +30,8 @@ pub struct Timeouts {
     pub reordering: Duration,
     /// How much of `ack` is for queues, at either end or between. On a sound link it is zero.
     pub slowness: Duration,
-    /// Whether the node's line loses so little that chance seldom explains two lost tries in a row.
-    pub is_loss_rare: bool,
+    /// See [`Lateness::is_outage`].
+    pub is_outage: bool,
 }
 
 impl Timeouts {
@@ -109,6 +109,6 @@ impl Trip {
         let excess = own.min(LONGEST_BACKLOG).max(node.margin());
         let ack = self.shortest() + excess.max(self.shortest() / 8) + SLACK;
         let slowness = excess.min(SLOWEST).saturating_sub(JITTER);
-        Timeouts { ack, reordering, slowness, is_loss_rare: node.is_loss_rare() }
+        Timeouts { ack, reordering, slowness, is_outage: node.is_outage() }
     }
 }
