@@ -13,7 +13,7 @@
 
 ## What a trace showed
 
-A temporary build, commit TRACE_COMMIT, counted each node's errands by purpose and its packets by cause, and logged what each keeper had said to a failed request.
+A temporary build, in the commit "Trace what a fault costs", counted each node's errands by purpose and its packets by cause, and logged what each keeper had said to a failed request.
 
 - **The calm run collapsed at its 18th second, eight after the sybils began.** The first publish of a node that has just started says that it may follow an unnamed one. Each subscriber then swept the topic: 240 reads for one message, and 220 a second in all, where users read 60 pages.
 - **Those reads passed the users' gate.** Its floor of two a second for each node is eight times the users' whole load. Half failed, went on for several rounds, and were made again.

@@ -108,6 +108,8 @@ pub struct Dialer {
     last_turn: Option<Instant>,
     /// A dial waits only for its turn.
     is_held: bool,
+    /// Its neighbours are so many that knocks grow rare.
+    has_many: bool,
 }
 
 impl Default for Dialer {
@@ -123,6 +125,7 @@ impl Default for Dialer {
             gap: Duration::ZERO,
             last_turn: None,
             is_held: false,
+            has_many: false,
         }
     }
 }
@@ -145,7 +148,7 @@ impl Dialer {
         let gap = if dials.len() > FEW { self.gap } else { Duration::ZERO };
         let most_pauses =
             ((links + dials.len()) / NEIGHBOURS_A_SECOND).min(MOST_KNOCK_PAUSES) as u8;
-        self.is_held = false;
+        (self.is_held, self.has_many) = (false, most_pauses > 2);
         dials.retain_mut(|dial| {
             let last = self.attempts.get(&dial.address).copied();
             // The knock has paid for it.
@@ -248,7 +251,8 @@ impl Dialer {
         let is_due = |it: &&mut Attempt| {
             it.ended && it.reply == Reply::None && it.tries > 0 && now - it.hastened > REDIAL
         };
-        self.attempts.get_mut(&address).filter(is_due).map(|it| it.hastened = now).is_some()
+        let due = self.attempts.get_mut(&address).filter(|_| self.has_many).filter(is_due);
+        due.map(|it| it.hastened = now).is_some()
     }
 
     /// Whether the latest try at `address` follows one that brought nothing.
