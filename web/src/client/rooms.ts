@@ -327,6 +327,34 @@ export class Rooms {
     }
   }
 
+  /** What is new after a cursor: at once, and then whenever there is news. After a failure, follow again from the last. */
+  async *follow(after: number): AsyncGenerator<Updates, never> {
+    const [{ link, failover }, request] = [this, () => ({ type: "updates", after })];
+    let [node, isPushed] = ["", false];
+    const answers = await link.ask(() => ({
+      ...failover.adapt(request(), (node = link.identity.node), {}),
+      type: "follow",
+    }));
+    try {
+      for (; ; isPushed = true) {
+        const updates = await answers.next<Updates>();
+        failover.note(request(), node, updates);
+        after = updates.cursor;
+        yield updates;
+      }
+    } catch (error) {
+      if (isPushed || !hasCode(error, "invalid")) throw error;
+    } finally {
+      answers.end();
+    }
+    // A node of 0.4.0 pushes nothing.
+    for (let wait = false; ; wait = true) {
+      const updates: Updates = await this.call("updates", { after, wait });
+      after = updates.cursor;
+      yield updates;
+    }
+  }
+
   close(): void {
     this.link.close();
   }

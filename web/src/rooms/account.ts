@@ -1,4 +1,4 @@
-// What the page knows of the user's account and rooms, kept up to date by one chain of calls.
+// What the page knows of the user's account and rooms, kept up to date by one stream of updates.
 
 import { mayPass } from "../chat/history.ts";
 import type { Saved } from "../chat/saved.ts";
@@ -106,7 +106,10 @@ export class Account {
     return unsent.some(({ problem }) => problem) || this.uploads.hasProblemIn(place);
   }
 
-  readonly call: Rooms["call"] = async (type, fields, options) => {
+  readonly call: Rooms["call"] = async (type, fields, options) =>
+    (await this.connected()).call(type, fields, options);
+
+  private connected(): Promise<Rooms> {
     const onLink = (trouble: unknown) => {
       this.problem = trouble;
       this.changed();
@@ -115,8 +118,8 @@ export class Account {
       this.rooms = undefined;
       throw error;
     });
-    return (await this.rooms).call(type, fields, options);
-  };
+    return this.rooms;
+  }
 
   outbox(room: string): Outbox {
     const outbox = this.outboxes.get(room) ?? new Outbox(this, room);
@@ -281,18 +284,17 @@ export class Account {
       try {
         after ??= (await this.refresh()).cursor;
         onReady();
-        const updates: Updates = await this.call("updates", { after, wait: failures === 0 });
-        if (updates.me || updates.rebuilt) await this.refresh();
-        // The positions that the page has may be gone.
-        if (updates.rebuilt) {
-          this.earlier = [];
-          this.drop(() => true);
-          this.reload();
-        } else {
+        for await (const updates of (await this.connected()).follow(after)) {
+          if (updates.me || updates.rebuilt) await this.refresh();
+          [failures, this.problem] = [0, undefined];
+          if (updates.rebuilt) break;
           this.take(updates);
+          after = updates.cursor;
         }
-        after = updates.rebuilt ? this.me?.cursor : updates.cursor;
-        [failures, this.problem] = [0, undefined];
+        // The node has rebuilt its rooms, so the positions that the page has may be gone.
+        [after, this.earlier] = [this.me?.cursor, []];
+        this.drop(() => true);
+        this.reload();
       } catch (error) {
         [this.problem, this.ruledAt] = [error, -Infinity];
         this.changed();
