@@ -23,6 +23,15 @@ test("the pages need no token, and carry a strict policy", async () => {
   assert.equal((await fetch(`${store.url}/v1/activity`)).status, 401);
 });
 
+test("a browser that has a page's file is not sent it again", async () => {
+  const get = (tag: string) =>
+    fetch(`${store.url}/assets/chat.js`, { headers: { "if-none-match": tag } });
+  const first = await get('"other"');
+  assert((await first.text()).length > 0);
+  const second = await get(first.headers.get("etag") ?? "");
+  assert.deepEqual([second.status, await second.text()], [304, ""]);
+});
+
 test("a user's token does not open the console", async (t) => {
   const { token } = await cluster.addUser(store, { name: "ada" });
   const page = await visit(t, `${store.url}/console#token=${token}`);

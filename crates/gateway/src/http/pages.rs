@@ -2,13 +2,17 @@
 //!
 //! `npm run build` in `web/` writes the files.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::LazyLock;
+
 use axum::Router;
 use axum::extract::State;
-use axum::http::HeaderName;
 use axum::http::header::{
-    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ETAG, IF_NONE_MATCH, REFERRER_POLICY,
+    X_CONTENT_TYPE_OPTIONS,
 };
-use axum::response::Redirect;
+use axum::http::{HeaderMap, HeaderName, StatusCode};
+use axum::response::{IntoResponse, Redirect};
 use axum::routing::get;
 
 use super::Api;
@@ -30,6 +34,11 @@ const FILES: [(&str, &str, &[u8]); 9] = [
     // A service worker serves only pages in its own folder.
     ("/worker.js", SCRIPT, include_bytes!("../../pages/worker.js")),
 ];
+
+/// With it a browser keeps the files until they change, which spares the operator's bill.
+static TAG: LazyLock<String> = LazyLock::new(|| {
+    format!("\"{:x}\"", BuildHasherDefault::<DefaultHasher>::new().hash_one(FILES))
+});
 
 /// The browser refuses to turn any string into markup or script. The one trusted type names `worker.js`.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -56,9 +65,16 @@ pub fn router() -> Router<Api> {
     // Relative, so that it holds behind a proxy's path.
     let start = Router::new().route("/console/", get(async || Redirect::permanent("../console")));
     FILES.into_iter().fold(start, |router, (path, kind, body)| {
-        router.route(
-            path,
-            get(async move |State(api)| (policy(&api), HEADERS, [(CONTENT_TYPE, kind)], body)),
-        )
+        let serve = move |State(api), asked: HeaderMap| async move {
+            let tag = TAG.as_str();
+            let head = (policy(&api), HEADERS, [(CONTENT_TYPE, kind), (ETAG, tag)]);
+            // A proxy that compresses puts `W/` before the tag.
+            let kept = asked.get(IF_NONE_MATCH).and_then(|it| it.to_str().ok());
+            if kept.is_some_and(|it| it.contains(tag)) {
+                return (StatusCode::NOT_MODIFIED, head, ()).into_response();
+            }
+            (head, body).into_response()
+        };
+        router.route(path, get(serve))
     })
 }
