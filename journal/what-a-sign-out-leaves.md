@@ -15,3 +15,10 @@ With the browser's storage full, *Sign out* did nothing, since it could not writ
 
 **Cost and limits.** A new token starts with no channels. A tab that is closed without a sign-out leaves the names readable by the browser's tools.
 Entries from earlier releases name no token, and go to the first account of that name that signs in. The mark and the copy both allow guesses at a weak `api.token`.
+
+## Two races at a sign-out
+
+The test of tabs that sign out together failed 4 times in 35 on two busy cores, with a crash in Chromium's debugging session. With the page before Markdown it failed none in 28.
+A sign-out changes several keys, and the other tab began a reload for each. With one reload, 110 runs had no crash.
+
+One of those failed otherwise, and its output was lost. Reading then showed that a tab noted the count of sign-outs only once it had connected, so it missed one that came meanwhile, and stored the token again. It now notes the count first.

@@ -68,6 +68,26 @@ test("a sign-out leaves no channel's name, and only the same token brings them b
   assert.doesNotMatch(await storage(page), /private/);
 });
 
+test("a tab that is still connecting at a sign-out is signed out too", async (t) => {
+  const user = await cluster.addUser(relay, { name: "hal" });
+  const page = await visit(t, relay.url);
+  await page.getByLabel("Token").fill(user.token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await reaches(page, "Live");
+  const tab = await page.context().newPage();
+  const held: (() => void)[] = [];
+  await tab.routeWebSocket(/v1\/ws/, (socket) => {
+    socket.connectToServer().onMessage((frame) => held.push(() => socket.send(frame)));
+  });
+  await tab.goto(relay.url);
+  await eventually(() => assert(held.length > 0));
+  await signOut(page);
+  await eventually(async () => assert.match(await storage(tab), /sign-outs/));
+  held.forEach((send) => send());
+  await tab.getByLabel("Token").waitFor();
+  assert(!(await storage(tab)).includes(user.token));
+});
+
 test("a new account of the same name gets nothing, though the first never signed out", async (t) => {
   const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "bob" }));
   await cluster.revokeUser(relay, "bob");

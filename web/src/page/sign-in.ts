@@ -44,11 +44,13 @@ export async function signIn<T>(
   for (let problem: unknown; ;) {
     if (token !== null) {
       try {
+        const signOuts = localStorage.getItem(SIGN_OUTS);
         const opened = await open({ url: HOME, token });
+        // Another tab has signed out meanwhile. The page loads anew, so this need never resolve.
+        if (signOuts !== localStorage.getItem(SIGN_OUTS)) await new Promise(endSession);
         history.replaceState(null, "", location.pathname);
         sessionStorage.setItem(KEY, token);
         if (remember) localStorage.setItem(KEY, token);
-        const signOuts = localStorage.getItem(SIGN_OUTS);
         if (signOuts !== null) sessionStorage.setItem(SIGN_OUTS, signOuts);
         addEventListener("storage", followSignOut);
         addEventListener("pageshow", followSignOut);
