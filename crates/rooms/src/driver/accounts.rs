@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::{Identity, Instant, Stamp};
+use base::{Identity, Stamp};
 
 use super::api::{Output, Source, Standing};
 use super::backups::Backup;
@@ -66,7 +66,7 @@ impl<E: Clone> Driver<E> {
         self.seat(account);
         self.announce(id);
         self.announce_change(id);
-        self.next_tick = Instant(0);
+        self.added.push(id);
         Ok(id)
     }
 
@@ -98,12 +98,9 @@ impl<E: Clone> Driver<E> {
 
     /// Refuses a room past the limit. Those that it is still joining count too.
     pub(super) fn check_room_count(&self, account: &Account, room: RoomId) -> Result<(), Error<E>> {
-        let is_joining = |(id, space): &(&RoomId, &Space<E>)| {
-            space.jobs.iter().any(|job| job.account == account.id())
-                && **id != room
-                && !account.rooms.contains_key(id)
-        };
-        let count = || account.rooms.len() + self.spaces.iter().filter(is_joining).count();
+        let is_other = |id: &RoomId| *id != room && !account.rooms.contains_key(id);
+        let count =
+            || account.rooms.len() + self.rooms_with_jobs(account.id()).filter(is_other).count();
         let fits = account.rooms.contains_key(&room) || count() < MAX_ROOMS;
         fits.then_some(()).ok_or(Error::TooMany)
     }

@@ -122,8 +122,7 @@ impl<E: Clone> Driver<E> {
             self.cx.push(Output::AccountChanged(id));
             self.announce(id);
             // Its jobs have waited for this.
-            let waits = |space: &super::Space<E>| space.jobs.iter().any(|job| job.account == id);
-            self.touched.extend(self.spaces.iter().filter(|it| waits(it.1)).map(|it| *it.0));
+            self.touched.extend(Vec::from_iter(self.rooms_with_jobs(id)));
         }
         // What it has only read may lie on one store, so it makes a copy of its own.
         self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));

@@ -75,6 +75,10 @@ pub struct Driver<E> {
     blocked: Blocked,
     /// The rooms that have had an input since the last poll.
     touched: BTreeSet<RoomId>,
+    /// Those that had jobs after it.
+    working: BTreeSet<RoomId>,
+    /// The accounts that have been added since then.
+    added: Vec<AccountId>,
     /// The feeds whose cursors have moved since then.
     moved: BTreeSet<Source>,
     /// Those that have just been saved, each with when it may be again, and whether it has moved since.
@@ -202,6 +206,8 @@ impl<E: Clone> Driver<E> {
             blocked,
             touched,
             moved,
+            working: BTreeSet::new(),
+            added: Vec::new(),
             lagging: BTreeMap::new(),
             next_tick,
             marked,
@@ -642,6 +648,14 @@ impl<E: Clone> Driver<E> {
     /// Does the work that inputs and the time have left. What the outputs store belongs in one transaction.
     pub fn poll(&mut self, now: Now) -> Vec<Output<E>> {
         self.cx.now = now;
+        for id in mem::take(&mut self.added) {
+            self.inboxes.entry(id).and_modify(|it| it.drive(&mut self.cx, true));
+            if let Some((backup, account)) =
+                self.backups.get_mut(&id).zip(self.accounts.get_mut(&id))
+            {
+                backup.drive(&mut self.cx, account);
+            }
+        }
         if now.instant >= self.next_tick {
             self.next_tick = now.instant + TICK;
             self.inboxes.values_mut().for_each(|inbox| inbox.drive(&mut self.cx, true));
@@ -663,6 +677,11 @@ impl<E: Clone> Driver<E> {
         while let Some(room) = self.touched.pop_first() {
             let Some(space) = self.spaces.get_mut(&room) else { continue };
             let finished = space.drive(&mut self.cx, &self.accounts);
+            if space.jobs.is_empty() {
+                self.working.remove(&room);
+            } else {
+                self.working.insert(room);
+            }
             let is_kept = now.instant < space.kept_until || self.unclaimed.rooms.contains(&room);
             if finished.is_empty() && space.is_deserted() && !is_kept {
                 self.spaces.swap_remove(&room).expect("it is there").close(&mut self.cx);
@@ -708,6 +727,15 @@ impl<E: Clone> Driver<E> {
                 space.receive(&mut self.cx, source, carrier, &message.payload);
             }
         }
+    }
+
+    /// Those in which the account has a job.
+    fn rooms_with_jobs(&self, account: AccountId) -> impl Iterator<Item = RoomId> {
+        let has_job = move |it: &Space<E>| it.jobs.iter().any(|job| job.account == account);
+        self.working
+            .union(&self.touched)
+            .copied()
+            .filter(move |it| self.spaces.get(it).is_some_and(has_job))
     }
 
     /// Makes it if it is missing. `None` if the room is damaged.
