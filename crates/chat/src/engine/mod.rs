@@ -55,6 +55,10 @@ use work::{Party, Work};
 
 /// How often revocations, blocks and the driver's timers are looked at.
 const TICK: Duration = Duration::from_millis(500);
+/// Each call that is under way, beyond a few, adds so much to the [pace](Engine::pace).
+const PACE_A_CALL: Duration = Duration::from_millis(1);
+const FEW_CALLS: u32 = 4;
+const SLOWEST_PACE: Duration = Duration::from_millis(10);
 
 /// What outlasts an engine.
 #[derive(Clone)]
@@ -184,6 +188,12 @@ impl Engine {
             (!self.answers_to_marks.is_empty()).then_some(self.model.messages.timeline.next_sync);
         let times = [self.notifier.next_time(), self.waiting.next_time(), sync];
         times.into_iter().flatten().fold(self.next_tick, Instant::min)
+    }
+
+    /// The least time from the start of one round to that of the next. A commit costs as much as several messages,
+    /// so those of a crowd wait for company.
+    pub fn pace(&self) -> Duration {
+        SLOWEST_PACE.min(PACE_A_CALL * (self.pending.len() as u32).saturating_sub(FEW_CALLS))
     }
 
     /// Returns when a search or a notification that runs beside the engine needs a round.

@@ -73,7 +73,8 @@ async fn run(
         mail.replies().for_each(|(number, reply)| engine.take_reply(number, reply))
     };
     loop {
-        setup.faults.lock().busy_since = Some(std::time::Instant::now());
+        let start = Instant::now();
+        setup.faults.lock().busy_since = Some(start.into_std());
         if let Some(mail) = node.line.mailbox.try_take() {
             take_mail(&mut engine, mail?);
         }
@@ -82,6 +83,10 @@ async fn run(
             .for_each(|it| engine.take_errand(it));
         engine.round()?;
         setup.faults.lock().busy_since = None;
+        let next = start + engine.pace();
+        if next > Instant::now() {
+            tokio::time::sleep_until(next).await;
+        }
         let rest = engine.next_round() - node.clock.instant();
         tokio::select! {
             mail = node.line.mailbox.take() => take_mail(&mut engine, mail?),
