@@ -298,9 +298,11 @@ impl<'a, E> Draft<'a, E> {
     fn ready_key(&mut self) -> Result<Secret, Error<E>> {
         let room = self.room;
         let after = self.roster_after();
-        // A farewell is not worth a key, and a topic, of its own.
+        // A farewell is not worth a key, and a topic, of its own. The grants that it is made under are no news.
+        let grant = room.roster.person(self.account.id()).grant().and_then(|it| it.id);
+        let grants = Ids::from_iter(room.chain(grant).map(|it| it.id));
         if !after.has_member(self.account.id())
-            && self.records.iter().all(Signed::is_farewell)
+            && self.records.iter().all(|it| it.is_farewell() || grants.contains(&it.id))
             && let Some(last) = room.last_key()
         {
             return Ok(last);

@@ -250,6 +250,25 @@ fn a_newcomer_gets_the_old_keys_from_one_who_was_once_put_out() {
     }
 }
 
+#[test]
+fn one_who_leaves_makes_no_key_though_the_last_keys_maker_has_left() {
+    let (mut world, all @ [ada, bob, cy, di, ed]) = World::of(["Ada", "Bob", "Cy", "Di", "Ed"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ed, room, Action::Leave);
+    world.run(FRESH);
+    world.say(bob, room, "before");
+    let keys = Modified::of(&world, ada, room).secrets.len();
+    for leaver in [bob, cy, di] {
+        world.act(leaver, room, Action::Leave);
+        world.run(SECOND);
+    }
+    assert_eq!(Modified::of(&world, ada, room).secrets.len(), keys);
+    world.say(ada, room, "after");
+    assert_eq!(Modified::of(&world, ada, room).secrets.len(), keys + 1);
+    world.all_see(&[ada], room, &["before", "after"]);
+    assert_eq!(world.names(ada, room), ["Ada"]);
+}
+
 /// A private room of 100 on five nodes, and its people. The first of them owns it.
 fn large_room() -> (World, RoomId, Vec<Who>) {
     let (mut world, first) = World::of(["Ada", "Bob", "Cy", "Di", "Ed"]);
