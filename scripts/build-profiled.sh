@@ -27,7 +27,9 @@ export LLVM_PROFILE_FILE=$counts/%8m.profraw
 # Code that no run reaches is built for size. Most packets travel alone, so those weigh most.
 train workloads/harborline.toml --nodes 120 --cells 4 --rate 120 --duration-s 25
 train workloads/throughput.toml --rate 10000 --duration-s 4
-train workloads/rooms.toml --rate 500 --duration-s 4
+# The file's own users would take minutes to join their rooms.
+sed -E 's/^users = .*/users = 150/; s/^other_users = .*/other_users = 15/' workloads/rooms.toml >"$counts/rooms.toml"
+train "$counts/rooms.toml" --rate 300 --duration-s 6
 train workloads/history-cold.toml --duration-s 2
 "$profdata" merge --failure-mode=all -o "$counts/merged" "$counts"/*.profraw
 # See crates/ledgerpost/src/large_pages.rs.
