@@ -110,6 +110,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 - [An invitation is a range of serial numbers](serial-numbers.md)
 - [Nodes announce a version of the directory, and pull from one neighbour](directory-gossip.md)
+- [A newcomer gets the directory in packs](a-first-directory-in-packs.md)
 - [The directory's digests are salted](colliding-digests.md)
 - [A bootstrap node refers a crowd to its neighbours](one-address.md)
 - [Only the first node begins a directory, once](founding-once.md)
@@ -712,6 +713,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 These describe the commit that they name. [Scale](../docs/scale.md) and [Performance](../docs/performance.md) have today's figures.
 
 - [Where the time goes, among 40,000 nodes](where-the-time-goes.md)
+- [What a lone packet, a refusal and the peak cost, and the profiled build](what-a-lone-packet-costs.md)
 - [Real machines against imitated ones](fifty-real-machines.md)
 - [What grows with the network](what-grows-with-the-network.md)
 - [What quiet subscriptions and full pages cost](what-quiet-topics-cost.md)
