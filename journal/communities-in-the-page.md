@@ -19,4 +19,4 @@ Ten new accounts then send 40 messages a second until one `set_rules` stops them
 Its first run found two upgraded nodes that differed for good on whether one post was folded. A node then judged a post by when it got it, so one that had been away could fold what was sent before a timeout.
 The rule was at first loosened for such posts. But nodes now judge by the post's own date, and it is strict again.
 
-In three runs on two cores, setting up took 13 calls, and the last spam that an upgraded node took began 0.27 s before, 0.02 s after and 0.05 s after the action's acknowledgement.
+Nine runs have passed since, on two busy cores, six of them with the strict rule. Setting up took 13 calls. The last spam that an upgraded node took began from 0.27 s before the action was acknowledged to 0.08 s after.
