@@ -81,6 +81,8 @@ class Community(Struct):
     waiting: bool
     timed_out_until: datetime | None
     reports: int
+    #: It changes whenever a message's `folded` may have.
+    rules_version: str
     channels: list[Channel]
 
 
