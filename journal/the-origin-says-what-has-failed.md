@@ -56,6 +56,9 @@ A sweep of under a second was refunded, so the load grew until they took a secon
 | A live message proves an unnamed predecessor 30 s after the restart | A message that comes so late was trusted already. Named ones still need a read, since deliveries have been a minute late. |
 | A node that has just made its key names no unknown predecessor | It knows. This takes the cause out of the lab's calm runs too, so they no longer try the other two. |
 
+**The first budget starved.** A model's outside record of 9 real nodes with 40 topics had a delivery p99 of 37 to 84 s after faults, against 10 to 23 s before it. Reads that failed in the fault had emptied it, and each of over 200 ms then cost 20 s.
+The refund is now graded, breaks even at 250 ms, and a quicker read pays for up to one more. At 400 ms, the test of restarts made 318 requests where it allows 200. The floor is one in 10 s. Neither that record nor the 240 processes were run on this before it landed.
+
 **Left.** Past the budget, a restarted node's messages in busy topics wait for up to 30 s, and their streams say that they are interrupted. Anybody who keeps restarting can cause that notice. An origin that saved how long it had been down could spare most of it.
 
 ## A swap behind a clock that was set back
@@ -89,3 +92,8 @@ By reading, each lists and locates up to 2,048 keys, and forgets all that lie pa
 
 A keeper with no mark lists a cursor's own message, which might be a retry. It is now left out if another keeper vouches for it, and it had come before the cursor's marks as no retry.
 The same for a message that only a dead root had listed would lose the retries of 0.4.0, which are not marked. So that repeat stays.
+
+## Fresh seeds
+
+At dac8eccb, seeds 52002507, 53004643, 53007635 and 53005115 passed, perhaps only since they have moved. Of 76 fresh ones, 77100005 failed: a reader began 0.75 s before a retry, and never got it.
+Its origin had lost its disk 5.7 s earlier, and so did not mark the retry. That fits the known miss within a stream's first second. Marking every `Command::Retry` is the first thing to try.

@@ -26,10 +26,10 @@ const READS: Rate = Rate::new(0.5, 24.0);
 /// in haste. Past that, or under strain, each waits a publish's deadline, and then only sweeps.
 const HASTE: Rate = Rate::new(0.02, 4.0);
 /// Those sweeps. One that succeeds within [`GRACE`] shows that its keepers have time, and costs nothing. A
-/// slower one costs half. See `journal/the-origin-says-what-has-failed.md`.
-const OVERDUE: Rate = Rate::new(0.05, 8.0);
-/// In a busy topic a crowd may make the same sweep. So there it costs all, unless it takes under this.
-const BRISK: Duration = Duration::from_millis(200);
+/// quicker one pays for up to one more. See `journal/the-origin-says-what-has-failed.md`.
+const OVERDUE: Rate = Rate::new(0.1, 8.0);
+/// In a busy topic a crowd may make the same sweep. So there this is the time that costs nothing.
+const BRISK: Duration = Duration::from_millis(250);
 /// Of all streams at once.
 const MAX_READS: usize = 256;
 /// The limits of the probes before a sweep. A cursor may lead to many repeats first.
@@ -209,10 +209,9 @@ impl Reading {
         let (_, began) = self.under_way.take()?;
         let is_quick = is_whole && now - began < GRACE;
         let refund = match self.overdue.filter(|_| is_whole) {
-            Some(true) if now - began < BRISK => 1.0,
-            Some(false) if is_quick => 1.0,
-            Some(false) => 0.5,
-            _ => 0.0,
+            Some(true) => (2.0 - (now - began).div_duration_f64(BRISK)).max(0.0),
+            Some(false) => (2.0 - (now - began).div_duration_f64(GRACE)).max(0.5),
+            None => 0.0,
         };
         shared.overdue.spend(now, OVERDUE, -refund);
         self.last = if is_quick { self.last } else { now };
