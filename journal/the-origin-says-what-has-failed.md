@@ -57,7 +57,9 @@ A sweep of under a second was refunded, so the load grew until they took a secon
 | A node that has just made its key names no unknown predecessor | It knows. This takes the cause out of the lab's calm runs too, so they no longer try the other two. |
 
 **The first budget starved.** A model's outside record of 9 real nodes with 40 topics had a delivery p99 of 37 to 84 s after faults, against 10 to 23 s before it. Reads that failed in the fault had emptied it, and each of over 200 ms then cost 20 s.
-The refund is now graded, breaks even at 250 ms, and a quicker read pays for up to one more. At 400 ms, the test of restarts made 318 requests where it allows 200. The floor is one in 10 s. Neither that record nor the 240 processes were run on this before it landed.
+The refund is now graded, breaks even at 250 ms, and a quicker read pays for up to one more. At 400 ms, the test of restarts made 318 requests where it allows 200. The floor is one in 10 s. In one run each of a debug build, the last calm's p99 then fell from 4.5 to 1.1 s, against 0.3 s with no budget.
+Just after faults it is still worse than with none: 14 s against 1.9 after kills, 38 against 23 after pauses, and 32 against 12 in an upgrade. The 240 processes were not run on this.
+With the first budget and changes to links, they had 100% acknowledged and a delivery p99 of 516 and 492 ms in calm, and 20 and 36 s with faults.
 
 **Left.** Past the budget, a restarted node's messages in busy topics wait for up to 30 s, and their streams say that they are interrupted. Anybody who keeps restarting can cause that notice. An origin that saved how long it had been down could spare most of it.
 
