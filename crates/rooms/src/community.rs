@@ -23,7 +23,7 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(28 * 24 * 3600);
 pub const MAX_PEOPLE: usize = 500;
 /// The most open reports of one member.
 pub const MAX_REPORTS: usize = 20;
-/// Only so many of the latest count. A modified node can make any number.
+/// Only so many of the latest count, and a quarter as many of one member's. A modified node can make any number.
 const MAX_ALL_REPORTS: usize = 1000;
 
 /// What an [`Act::Community`] does.
@@ -178,10 +178,13 @@ impl Community {
         community
             .settings
             .extend(settings.into_iter().map(|(_, it)| (it.value.subject(), it.clone())));
+        let is_over =
+            |it: &Report| [it.id, it.message].iter().any(|id| roster.deleted.contains(id));
+        reports.retain(|it| !is_over(&it.1));
         reports.sort_by_key(|it| Reverse(it.0));
         let mut counts = BTreeMap::<_, usize>::new();
         let is_few = |it: &Report| {
-            *counts.entry(it.by).and_modify(|count| *count += 1).or_insert(1) <= 2 * MAX_REPORTS
+            *counts.entry(it.by).and_modify(|count| *count += 1).or_insert(1) <= MAX_ALL_REPORTS / 4
         };
         community.reports =
             reports.into_iter().map(|it| it.1).filter(is_few).take(MAX_ALL_REPORTS).collect();

@@ -116,6 +116,20 @@ impl<'a> View<'a> {
         Ok(label)
     }
 
+    /// What a moderator has sent keeps its rights after a demotion, and an edit must not borrow those.
+    pub(super) fn check_edit(self, kept: &Kept, text: &str) -> Result<(), Failure> {
+        let (post, community) = (&kept.message.post, self.community(kept.room));
+        let Some((room, community)) = community.filter(|it| !it.0.is_moderator(post.author)) else {
+            return Ok(());
+        };
+        if community.channel(post.body.label.channel).is_some_and(|it| it.announcements.is_some()) {
+            return Err(Error::Announcements.into());
+        }
+        let calls = rooms::text::mentions(&post.body.content, text)
+            .contains(&rooms::text::Mention::everybody());
+        if calls && room.is_by_moderator(post) { Err(Error::Role.into()) } else { Ok(()) }
+    }
+
     /// The rule that the message breaks while it has this `text`.
     pub(super) fn fold(self, kept: &Kept, text: &str) -> Result<Option<Fold>> {
         let Some((room, community)) = self.community(kept.room) else { return Ok(None) };

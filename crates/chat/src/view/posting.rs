@@ -21,6 +21,7 @@ impl View<'_> {
 
     pub fn edit(&self, room: RoomId, name: &str, text: String) -> Result<Action, Failure> {
         let (message, version) = self.next_version(room, name, None)?;
+        self.check_edit(&self.find_visible(room, name)?, &text)?;
         Ok(Action::send(Content::Edit { message, version, text }, None))
     }
 

@@ -316,6 +316,46 @@ fn a_message_counts_as_one_mention_though_it_calls_the_room_too_and_a_members_ca
 }
 
 #[test]
+fn one_who_is_demoted_cannot_edit_an_announcement_or_call_the_room_by_an_edit() {
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        let who = bob.id().await;
+        garden.call(ada, "set_channel", json!({ "channel": "news", "announcements": true })).await;
+        garden.call(ada, "set_role", json!({ "who": who, "role": "moderator" })).await;
+        town.sleep(SOON).await;
+        let (news, plain) =
+            (garden.say(bob, "news", "one").await, garden.say(bob, "seeds", "two").await);
+        garden.call(ada, "set_role", json!({ "who": who, "role": "member" })).await;
+        town.sleep(SOON).await;
+        let refused = Some(Code::Forbidden);
+        for (message, words, code) in
+            [(&news, "x", refused), (&plain, "@room", refused), (&plain, "x", None)]
+        {
+            assert_eq!(
+                garden.refusal(bob, "edit", json!({ "message": message, "text": words })).await,
+                code
+            );
+        }
+    });
+}
+
+#[test]
+fn an_open_report_outlasts_its_reporters_later_ones_that_were_dealt_with() {
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        for number in 0..260 {
+            let about = json!({ "message": garden.say(ada, "general", &number.to_string()).await });
+            garden.call(bob, "report", about.clone()).await;
+            if number > 0 {
+                garden.call(ada, ["dismiss", "delete"][number % 2], about).await;
+            }
+        }
+        let reports = garden.call(ada, "reports", json!({})).await["reports"].take();
+        assert_eq!((&reports[0]["message"]["text"], &reports[1]), (&json!("0"), &Value::Null));
+    });
+}
+
+#[test]
 fn a_report_reaches_moderators_and_ends_with_its_message_or_its_dismissal() {
     Town::run(network(), async |town| {
         let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
