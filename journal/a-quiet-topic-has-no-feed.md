@@ -62,4 +62,3 @@ Three of those seeds failed otherwise: two for a page, and one for a retry withi
 3. Measure dropping against moving on saturated machines, and only then replace tips, beats, lookouts and paces. Wakes, watchers and feeds still have a queue each.
 4. A crowd of quiet subscribers all read at the first message, as fast as keepers ring: 2,000 a second.
 5. Watchers count in their operator's allowance, and in no user's quota.
-6. Streams still send polls and withdrawals on links that a node which is cut off would spare.

@@ -312,6 +312,7 @@ impl Core {
             | Frame::Overhear { .. }
             | Frame::Tip { .. }
             | Frame::Enough { .. }
+            | Frame::Orphaned(_)
             | Frame::Silent(_)
             | Frame::Ended { .. }
             | Frame::Unsubscribe { .. }

@@ -49,6 +49,10 @@ pub trait Host {
     fn feed_from(&self, store: &NodeId) -> Option<LinkId>;
     /// The link is stalled or swamped, or its peer is not trusted.
     fn is_doubtful(&self, link: LinkId) -> bool;
+    /// Most neighbours are out of reach.
+    fn is_cut_off(&self) -> bool;
+    /// It is so, and a frame on this link would most likely only end it.
+    fn is_spared(&self, link: LinkId) -> bool;
     /// No neighbour is left.
     fn is_isolated(&self) -> bool;
     /// The debt for which most neighbours refuse this node, if they do.
@@ -69,6 +73,13 @@ pub trait Host {
     fn cell_stores(&self) -> &Set<NodeId>;
     /// Whether the topic's keepers can ring this node.
     fn can_ring(&self, topic: TopicId) -> bool;
+    /// The groups of this node's cell, if there are other cells.
+    fn cell_groups(&self) -> Vec<&Group>;
+    fn group_at(&self, position: u64) -> Option<&Group>;
+    /// Whether the neighbour sits in the cell of `position`.
+    fn is_entry(&self, link: LinkId, position: u64) -> bool;
+    /// The neighbours that may be counting on bells.
+    fn listeners(&self) -> Vec<LinkId>;
     /// The neighbours in the cells that this store serves.
     fn cell_mates(&self) -> Vec<LinkId>;
 

@@ -128,6 +128,7 @@ impl Streams {
         let cx = &mut self.shared.cx(host);
         match frame {
             Frame::Silent(store) => self.lookout.on_silent(cx, store),
+            Frame::Orphaned(positions) => self.topics.on_orphaned(cx, link, &positions),
             Frame::Overhear { topic, interest } => {
                 interest.feeder.into_iter().for_each(|it| self.lookout.on_watch(cx, link, it));
                 let back = if interest.recalls { tips::RECALLED } else { tips::LATELY };
@@ -320,6 +321,7 @@ impl Streams {
         self.followers.tick(cx);
         self.topics.tick(cx);
         cx.billing.tick(cx.host);
+        cx.out.release(|link| cx.host.is_spared(link));
         cx.out.tick(cx.now);
         cx.replay.trim(cx.now);
         self.tips.tick(cx);
@@ -329,6 +331,16 @@ impl Streams {
     pub fn poll(&mut self, host: &mut dyn Host) -> Option<Action> {
         loop {
             if let Some(action) = self.shared.out.pop() {
+                let action = match action {
+                    Action::Send(link, frame) if host.is_spared(link) => {
+                        let silence = host.now().instant - host.last_heard(link);
+                        let Some(frame) = self.shared.out.spare(link, frame, silence) else {
+                            continue;
+                        };
+                        Action::Send(link, frame)
+                    }
+                    other => other,
+                };
                 // Only a link that feeds us gets beats and receipts, so it is still of use.
                 if let Action::Send(link, Frame::Receipts(_)) = action
                     && let Some(store) = host.shortcut_peer(link)
@@ -391,6 +403,7 @@ impl Streams {
             Order::Read { topic, is_new } => {
                 self.followers.read(cx, self.followers.audience(topic), !is_new)
             }
+            Order::Return(absence) => self.followers.on_return(cx.now, absence),
             Order::Deafen(topic, cause) => {
                 self.followers.deafen(cx, self.followers.audience(topic), cause)
             }

@@ -26,6 +26,8 @@ const LONE: Duration = Duration::from_secs(2);
 /// What the peer may have reserved for deliveries before it gets their receipts.
 const RECEIPT_UNITS: u64 = 128;
 const MAX_WAITING: usize = 64;
+/// So many frames wait for a spared link to be heard again.
+const MAX_SPARED: usize = 256;
 /// A busy node sends one tip alone in this time, however many links listen,
 const TIP_SPACING: Duration = Duration::from_secs(2);
 /// but none waits longer than this. Twice that, and a subscriber's patience, are within a minute.
@@ -35,6 +37,8 @@ const SLOWEST_TIP: Duration = Duration::from_secs(24);
 const BEAT_SPACING: Duration = Duration::from_millis(1500);
 const QUICKEST_BEAT: Duration = Duration::from_secs(1);
 const SLOWEST_BEAT: Duration = Duration::from_secs(60);
+/// A link ends some 2 s after its beat, and a stream must leave a dead source within a minute.
+const TIMELY_BEAT: Duration = Duration::from_secs(57);
 /// For a shortcut, whose store an entry watches. A node may have 64, so each takes up to a minute more.
 const WATCHED_BEAT: Duration = Duration::from_secs(200);
 /// For an entry that passes tips on. The rest of a minute is for trying the sources that it watched.
@@ -48,6 +52,8 @@ pub struct Outbox {
     /// From this node's feed to its own channel, or back.
     pub to_self: VecDeque<Frame>,
     links: Map<LinkId, Lane>,
+    /// What would have ended a link while this node is cut off.
+    spared: Map<LinkId, Vec<Frame>>,
     /// Links that have just brought a lone delivery.
     prompt: Vec<LinkId>,
     /// How many of the links are shortcuts that feed us, as of the last tick.
@@ -131,6 +137,30 @@ impl Outbox {
         self.actions.pop_front()
     }
 
+    /// Keeps a frame back from a spared link. Returns it if it is to leave all the same.
+    pub fn spare(&mut self, link: LinkId, frame: Frame, silence: Duration) -> Option<Frame> {
+        let waiting = self.spared.entry(link).or_default();
+        match frame {
+            // One beat will do. Its peer may have ended the link meanwhile.
+            Frame::Receipts(beat) if beat.is_empty() && !waiting.is_empty() => {}
+            Frame::Subscribe { .. } => return Some(frame),
+            // A sink in the midst of messages may be on our side of the cut, and wait for the next.
+            Frame::Ended { .. } if silence < RECEIPT_WAIT + FRAME_WAIT => return Some(frame),
+            _ if waiting.len() >= MAX_SPARED || frame.live_messages().next().is_some() => {
+                return Some(frame);
+            }
+            _ => waiting.push(frame),
+        }
+        None
+    }
+
+    /// Sends what it has kept back from the links that are no longer spared.
+    pub fn release(&mut self, is_spared: impl Fn(LinkId) -> bool) {
+        for (link, frames) in self.spared.extract_if(.., |link, _| !is_spared(*link)) {
+            self.actions.extend(frames.into_iter().map(|frame| Action::Send(link, frame)));
+        }
+    }
+
     /// Sends the receipts of a lone delivery, once all else is done. Returns whether one had come.
     pub fn send_prompt_receipts(&mut self) -> bool {
         let Some(link) = self.prompt.pop() else { return false };
@@ -211,13 +241,15 @@ impl Outbox {
 
     /// The frames that go ahead of `frame`, which is about to leave on `link`.
     pub fn riders(&mut self, now: Instant, link: LinkId, frame: &Frame) -> Vec<Frame> {
-        let Some(lane) = self.links.get_mut(&link) else { return Vec::new() };
+        let mut frames = self.spared.swap_remove(&link).unwrap_or_default();
+        let Some(lane) = self.links.get_mut(&link) else { return frames };
         lane.sent = now;
         // The peer must have earned what we are about to sign for.
-        lane.take(
+        frames.extend(lane.take(
             matches!(frame, Frame::Ledger(_)) || now - lane.first_receipt >= RECEIPT_GATHERING,
             now - lane.first_tip >= FRAME_WAIT,
-        )
+        ));
+        frames
     }
 
     pub fn add_source(&mut self, now: Instant, link: LinkId, is_shortcut: bool) {
@@ -264,6 +296,7 @@ impl Outbox {
 
     pub fn remove(&mut self, link: LinkId) {
         self.links.swap_remove(&link);
+        self.spared.swap_remove(&link);
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -275,7 +308,7 @@ impl Outbox {
             let is_tip_due = !lane.tips.is_empty() && now - lane.first_tip >= tip_wait;
             let is_watched = lane.is_shortcut && slowest == SLOWEST_BEAT;
             let watched = WATCHED_BEAT + SLOWEST_BEAT / 61 * (link.0 % 61) as u32;
-            let slowest = if is_watched { watched } else { slowest };
+            let slowest = if is_watched { watched } else { slowest.min(TIMELY_BEAT) };
             if is_tip_due || lane.deadline.min(lane.next_beat(slowest)) <= now {
                 lane.flush(now, link, &mut self.actions);
             }
@@ -314,7 +347,6 @@ mod tests {
 
     /// A stream is promised to leave a dead source within a minute, and a link ends 2 s after its beat.
     #[test]
-    #[should_panic(expected = "of 45 sources are tried in time")]
     fn a_node_with_many_sources_tries_each_in_time_to_leave_it() {
         for links in [30, 45] {
             let (mut out, mut now) = (Outbox::default(), Instant(0));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Now, Refusal, Set, TopicId};
 use ledger::{Lane, Price};
-use membership::{Group, View};
+use membership::{Abilities, Group, View};
 
 use super::host::{Host, Log};
 use super::room::Room;
@@ -115,6 +115,14 @@ impl Host for Surroundings<'_> {
             || !self.net.links.get(link).is_some_and(is_trusted)
     }
 
+    fn is_cut_off(&self) -> bool {
+        self.net.links.is_cut_off()
+    }
+
+    fn is_spared(&self, link: LinkId) -> bool {
+        self.is_cut_off() && self.net.links.get(link).is_some_and(|it| self.net.links.is_spared(it))
+    }
+
     fn is_isolated(&self) -> bool {
         self.net.links.is_isolated()
     }
@@ -161,6 +169,26 @@ impl Host for Surroundings<'_> {
         // A smaller group has cursors that only a read can vet when it grows.
         self.group(topic).keepers.len() == base::GROUP
             && crate::bells::can_ring(self.net.directory, &self.id, self.is_member, topic)
+    }
+
+    fn cell_groups(&self) -> Vec<&Group> {
+        let span = self.net.links.cell().span();
+        self.net.directory.groups_in(span).filter(|_| span != base::Span::ALL).collect()
+    }
+
+    fn group_at(&self, position: u64) -> Option<&Group> {
+        (!self.net.directory.is_empty()).then(|| self.net.directory.group(position))
+    }
+
+    fn is_entry(&self, link: LinkId, position: u64) -> bool {
+        let mut seated = self.net.links.seated_in(self.net.links.cell().at(position));
+        seated.any(|(id, it)| id == link && it.member)
+    }
+
+    fn listeners(&self) -> Vec<LinkId> {
+        let listens =
+            |it: &Link| it.member && it.is_ready() && it.software.shares(Abilities::BELLS);
+        self.net.links.iter().filter(|it| listens(it.1)).map(|it| it.0).collect()
     }
 
     fn cell_mates(&self) -> Vec<LinkId> {

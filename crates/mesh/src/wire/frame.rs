@@ -132,6 +132,8 @@ pub enum Frame {
     Standstill(Box<Halts>),
     /// Bells or their answers, for the receiver or to be passed on.
     Bell(Box<Parcel>),
+    /// The sender has no link to any keeper of these positions, which are in its cell.
+    Orphaned(Vec<u64>),
 }
 
 base::extensible_enum!(Frame);

@@ -1,6 +1,7 @@
 //! Runs a workload file in simulated time, with the plan, checker and report of a real run.
 
 mod agreement;
+mod delays;
 mod figures;
 mod script;
 mod users;
@@ -115,6 +116,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     extras.insert("busiest_sends_per_publish".into(), fan_out);
     if !plan.outages.is_empty() {
         extras.extend(users.failed_with_quorum(&world));
+        extras.extend(users.delays(&world));
     }
     extras.extend(figures::newcomer(&mut world));
 

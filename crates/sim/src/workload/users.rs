@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
+use base::{Instant, Key, Map, MessageId, NodeId, Refusal, Set, Topic};
 use checker::plan::{Lane, Op, OpKind, Plan};
 use checker::{Checker, DRAIN, PATIENCE, PublishId, Question, ReadId, Seen, Violation};
 use mesh::{Call, Command, Cursor, Input, Page, Reply, Start};
 use rayon::prelude::*;
 
 use super::STEP;
+use super::delays::Delays;
 use crate::{Heard, Node, World};
 
 // Sessions. A call's number is the checker's for a publish or a read, and otherwise the topic's.
@@ -38,6 +39,8 @@ pub(super) struct Users {
     /// Where each subscription resumes, on the nodes that the plan will fail.
     cursors: Map<u32, Map<u32, Cursor>>,
     live: usize,
+    delays: Delays,
+    nodes: Map<NodeId, Node>,
     /// Topics being read back, and when they were asked for.
     reading_back: Map<u32, Duration>,
     payload: String,
@@ -56,6 +59,8 @@ impl Users {
             ordinary: Set::default(),
             cursors: victims.map(|&node| (node, Map::default())).collect(),
             live: 0,
+            delays: Delays::new(&plan),
+            nodes: world.by_id(&Vec::from_iter(world.nodes())),
             reading_back: Map::default(),
             payload: String::new(),
             plan,
@@ -200,6 +205,10 @@ impl Users {
         })
     }
 
+    pub fn delays(&self, world: &World) -> Map<String, f64> {
+        self.delays.figures(world, &self.topics)
+    }
+
     /// Reads the latest page of a sample of the topics, through each of `nodes` in turn.
     pub fn read_back(&mut self, world: &mut World, nodes: &[Node]) {
         let written: Vec<u32> = self.checker.written_topics().collect();
@@ -248,6 +257,10 @@ impl Users {
             }
             Reply::Event(event) => {
                 self.checker.delivered(node.0, number, at, (&event.message).into());
+                let delay = world.wall(node, self.start + at) - event.message.key.sent_at;
+                if let Some(&origin) = self.nodes.get(&event.message.origin) {
+                    self.delays.add([origin, node], number, delay);
+                }
                 self.advance(node, number, event.cursor);
             }
             Reply::Notice(_) | Reply::Tried { .. } | Reply::Again { .. } | Reply::CaughtUp(_) => {}

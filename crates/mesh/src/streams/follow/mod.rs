@@ -428,10 +428,15 @@ impl Followers {
         let absence = (now.instant - last.instant).max(now.wall - last.wall);
         if absence > LONG_ABSENCE {
             self.wishes.push_back(Wish::Absent(absence));
-            for follower in self.all.values_mut().filter(|it| !it.is_quiet) {
-                follower.sweep(cx.now, &mut self.queue, Cause::Absence, false);
-                follower.set_timer(&mut self.timers);
-            }
+            self.on_return(cx.now, absence);
+        }
+    }
+
+    /// No feed has been heard, or tried, for so long.
+    pub fn on_return(&mut self, now: Instant, absence: Duration) {
+        for follower in self.all.values_mut().filter(|it| !it.is_quiet && absence > LONG_ABSENCE) {
+            follower.sweep(now, &mut self.queue, Cause::Absence, false);
+            follower.set_timer(&mut self.timers);
         }
     }
 

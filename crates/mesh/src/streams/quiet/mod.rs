@@ -4,6 +4,7 @@
 //! bell rings, whatever fails, and then one read. A feed is opened for a topic that is rung again soon, or
 //! that cannot be watched, and is closed once its messages have stopped.
 
+mod orphans;
 mod vigil;
 mod watchers;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now, Refusal, TopicId};
 
+use self::orphans::Orphans;
 use self::vigil::Vigil;
 use self::watchers::Watchers;
 use super::host::{Action, Cx};
@@ -57,6 +59,9 @@ pub struct Topics {
     /// Those that are doing so, and until when their followers wait for that.
     placing: Map<TopicId, Instant>,
     vigil: Vigil,
+    orphans: Orphans,
+    /// Since when this node has been. Its feeds' links are then not tried, so none of them counts as live.
+    cut_off: Option<Instant>,
     pub orders: VecDeque<Order>,
 }
 
@@ -98,6 +103,8 @@ pub enum Order {
         topic: TopicId,
         is_new: bool,
     },
+    /// This node has been cut off for so long, and is no longer.
+    Return(Duration),
     /// They are held up for this reason, or no longer.
     Deafen(TopicId, Option<Refusal>),
 }
@@ -294,6 +301,33 @@ impl Topics {
         self.vigil.on_link_down(cx, link);
     }
 
+    pub fn on_orphaned(&mut self, cx: &mut Cx, link: LinkId, positions: &[u64]) {
+        let doubted = self.orphans.on_word(cx, link, positions);
+        let topics = self.watched.iter().take_while(|_| !doubted.is_empty()).map(|it| it.1);
+        let topics = topics.filter(|it| doubted.contains(&cx.host.group(*it).span.first));
+        self.orders.extend(topics.map(|topic| Order::Read { topic, is_new: false }));
+    }
+
+    fn notice_cut(&mut self, cx: &Cx) {
+        let before = self.cut_off;
+        self.cut_off = cx.host.is_cut_off().then(|| before.unwrap_or(cx.now));
+        if self.cut_off == before {
+            return;
+        }
+        self.orders.extend(before.map(|since| Order::Return(cx.now - since)));
+        for topic in self.fed.iter().map(|it| it.1).collect::<Vec<_>>() {
+            self.hear_feed(topic);
+        }
+    }
+
+    /// Its channel speaks for it, unless this node is cut off.
+    fn hear_feed(&mut self, topic: TopicId) {
+        match self.cut_off {
+            Some(since) => self.deafen(topic, Refusal::Unreachable, since),
+            None => self.hear_again(topic),
+        }
+    }
+
     /// This node has stood still for so long.
     pub fn on_absence(&mut self, cx: &Cx, absence: Duration) {
         for topic in self.watched_topics().into_iter().filter(|_| absence >= QUICK_REPEATS) {
@@ -316,6 +350,8 @@ impl Topics {
         self.queue.extend(std::iter::from_fn(|| self.pauses.pop_due(cx.now)).map(|it| it.1));
         self.watchers.tick(cx, |topic| self.all.contains_key(topic));
         self.queue.shrink_to(2 * self.queue.len());
+        self.notice_cut(cx);
+        self.orphans.tick(cx);
         if self.watched.is_empty() {
             return;
         }
@@ -392,10 +428,9 @@ impl Topics {
             State::Watching { .. } => {}
         }
         match state {
-            // Its channel speaks for it from now on.
             State::Fed { review } => {
                 self.fed.insert((review, topic));
-                self.hear_again(topic);
+                self.hear_feed(topic);
             }
             State::Quiet { renewal, .. } => _ = self.watched.insert((renewal, topic)),
             State::Watching { .. } => {}

@@ -55,11 +55,8 @@ impl Earshot {
         if lost.len() < COPIES && !is_split {
             lost.clear();
         }
-        Self {
-            cause: host.debt().or(host.is_isolated().then_some(Refusal::Isolated)),
-            lost,
-            is_split,
-        }
+        let cause = host.debt().or(host.is_isolated().then_some(Refusal::Isolated));
+        Self { cause: cause.or(host.is_cut_off().then_some(Refusal::Unreachable)), lost, is_split }
     }
 
     /// Why a message of `topic` could be acknowledged with no bell here, if it could.

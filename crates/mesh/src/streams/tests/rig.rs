@@ -41,6 +41,7 @@ pub struct Node {
     identity: Identity,
     ids: Vec<NodeId>,
     group: Group,
+    cell_stores: Set<NodeId>,
     now: Now,
     rng: fastrand::Rng,
     log: Store,
@@ -91,6 +92,7 @@ impl Rig {
                     identity,
                     ids,
                     group,
+                    cell_stores: Set::default(),
                     now,
                     rng,
                     log,
@@ -311,11 +313,35 @@ impl Host for Node {
     }
 
     fn cell_stores(&self) -> &Set<NodeId> {
-        unreachable!("no topic is watched")
+        &self.cell_stores
     }
 
     fn can_ring(&self, _: TopicId) -> bool {
         false
+    }
+
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
+    fn is_spared(&self, _: LinkId) -> bool {
+        false
+    }
+
+    fn cell_groups(&self) -> Vec<&Group> {
+        Vec::new()
+    }
+
+    fn group_at(&self, _: u64) -> Option<&Group> {
+        Some(&self.group)
+    }
+
+    fn is_entry(&self, _: LinkId, _: u64) -> bool {
+        false
+    }
+
+    fn listeners(&self) -> Vec<LinkId> {
+        Vec::new()
     }
 
     fn cell_mates(&self) -> Vec<LinkId> {

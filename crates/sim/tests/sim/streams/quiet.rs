@@ -210,7 +210,6 @@ fn a_quiet_stream_that_is_cut_off_with_some_of_its_keepers_has_its_message_or_sa
 }
 
 #[test]
-#[should_panic(expected = "it says nothing")]
 fn a_quiet_stream_says_when_all_five_of_its_keepers_are_cut_off() {
     let mut world = World::running(lean(Settings { cells: Some(4), ..lossy(1, 40, 4) }));
     let (keepers, mut streams) = (keepers(&world), Vec::new());
