@@ -50,6 +50,22 @@ Over six seeds that took 0.7 to 3.5 s, against 1.1 to 6.4 without it, and two of
 
 **Not kept: a backlog for the whole machine.** The kernel runs a light relay at once, so it never slows down for the stores beside it. Stating a backlog at 96% of load was to merge its packets and pace its links. It won one run and lost one.
 
+## With all of it
+
+Commit 06a424c8, one run each, as the script makes them. Before these changes and those to the order, that host's calm run acknowledged 98.2% with 200 packets, and 3.0% failed with a quorum.
+
+| | result | target |
+|---|---|---|
+| calm: acknowledged; p99 of publishes, pages and deliveries; packets | all; **235,** 368 and 440 ms; **115** | 200, 400, 600; 110 |
+| faults: the others' failures with a quorum; packets against calm | **1.05%; 1.42 times** | 0.1%; 1.2 |
+| calm after the heal | **not in 15 s** | 5 s |
+| promise 3; honest throttles | held, in only 80 sampled checkpoints; 0 | |
+| `--one-slow 50`: refused; p99 of publishes and pages; the others' | none; **420 and 556 ms; 264 and 432** | 200 and 400 |
+| `harborline-stress.toml` for 20 s: acknowledged | **58%,** and 67% before | all |
+
+Whether that last difference is chance was not found out. Equal runs of that load have differed by a third.
+An earlier form had two runs on a quiet host: calm took 114 and 102 packets, and 2.4% and 3.1% failed with the faults. So these three changes have shown no gain in failures beside the order's cure.
+
 ## What is left
 
 **A returning machine's stores starve.** Its 34 relays all have work, so each of the six stores gets a fortieth of the core, and a turn every 2 or 3 s. A renewal takes three turns.
