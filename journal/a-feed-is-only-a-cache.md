@@ -12,7 +12,7 @@ Three more things could keep a message away for minutes. We found them by readin
 **What was built.** Every subscription has a watcher, which is on the keepers' disks and is rung until it answers. Beside a feed its bells are held back, except after a break that a keeper sees, and for up to 45 s by one *guard*.
 A feed without recent messages is dropped when it breaks. A check holds no live message back for over 300 ms, and a late root loses its crowd.
 
-**Decision: not adopted yet.** It shortens the tail in the simulator, but costs packets, and its last form has not run on real processes. It is the commit "Keep a watcher beside each feed, and drop a feed that breaks".
+**Decision: not adopted yet.** It shortens the others' tail in the simulator, but lengthens the victims' and costs packets, and its last form has not run on real processes. It is the commit "Keep a watcher beside each feed, and drop a feed that breaks".
 Three parts stand alone, and are in use: word of a group that is wholly cut off, frames that wait on spared links, and heartbeats at most 57 s apart. What each gains in packets was not measured.
 
 ## Figures
@@ -24,8 +24,12 @@ Simulated machines at 150 µs a packet, one run each. A tenth are cut off for 14
 | before | 179 | 3.3 s | 7.4 s | 30 s | 32 s |
 | bells beside feeds | 200 | 3.2 s | 6.2 s | 12 s | 47 s |
 | and checks hold nothing back, and fewer keepers ring | 199 | 1.3 s | 3.1 s | 12 s | 43 s |
+| the last form | 192 | 1.0 s | 3.6 s | 18 s | 49 s |
+| 400 nodes, 16 cells, 330 µs, four machines of twenty paused for 10 to 30%: before | 139 | 2.6 s | 8.9 s | 22 s | 27 s |
+| the same, in the last form | 147 | 1.8 s | 3.7 s | 6.8 s | 43 s |
 
-The last form, with the mends under *What failed*, was not run at this size. Of the victims' longest delays, we suspect reads that took turns at one a second, and a backlog's next page now goes first.
+The last form also has later changes to the hold for order and to links, which *before* lacks. So not all of its gain is its own.
+**The victims wait longer, and we did not trace why.** Their longest delays are near a guard's hold, so some break may go unnoticed. Reads at one a second are another suspect.
 
 | 240 nodes, 8 cells | packets, in calm | with the cut | the others: longest |
 |---|---|---|---|
@@ -36,7 +40,7 @@ The last form, with the mends under *What failed*, was not run at this size. Of 
 
 These runs last 40 s, so most guards' bells fall after them. Over 130 s of calm it is 82 packets before and 87 after.
 
-**So bells bound the tail, and cost 6% more packets in calm and 7 to 11% with a cut.** The targets of 140 packets with outages and 25 to subscribe are missed: a watcher costs about 12 packets, and the request for tips that it replaces cost fewer.
+**So bells shorten the others' tail, and cost 6 to 7% more packets, in calm and with a cut.** The targets of 140 packets with outages and 25 to subscribe are missed: a watcher costs about 12 packets, and the request for tips that it replaces cost fewer.
 
 ## What failed
 
