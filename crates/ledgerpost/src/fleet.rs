@@ -1,13 +1,14 @@
 //! `ledgerpost fleet`.
 
 use std::io::Write;
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use checker::workload::Workload;
 use lab::cluster::Setting;
-use lab::fleet::{self, Hosts, Outage, Part};
+use lab::fleet::{self, Heal, Hosts, Outage, Part};
 
 use crate::resize::Resize;
 
@@ -38,6 +39,11 @@ pub enum Command {
         /// When a partition will heal. The merge then requires ledgers to agree 10 s later.
         #[arg(long, value_name = "T")]
         heal_at: Option<u32>,
+        /// Compares the ledgers of only one node in so many after the heal.
+        // By default all are read, since a sample can miss a disagreement. That halved the answers of
+        // 40,000 nodes for seconds, so give 3 to time a recovery. See journal/where-the-time-goes.md.
+        #[arg(long, value_name = "N", default_value = "1")]
+        read_one_in: NonZeroU8,
         /// Makes all of a node's requests as one user, however busy it is.
         // Off by default. It creates no users, and so gains a few seconds before the traffic. It is off
         // because one failed publish then holds up all that a busy node sends in its topic. Turn it on
@@ -99,7 +105,7 @@ pub fn run(command: Command) -> Result<()> {
                 Ok(true)
             })
         }
-        Command::Drive { share, at, heal_at, one_sender } => {
+        Command::Drive { share, at, heal_at, read_one_in, one_sender } => {
             let (workload, hosts) = share.load()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let drive = fleet::drive(
@@ -107,7 +113,7 @@ pub fn run(command: Command) -> Result<()> {
                 workload,
                 &hosts,
                 moment(at),
-                heal_at.map(moment),
+                heal_at.map(|at| Heal { at: moment(at), read_one_in }),
                 one_sender,
             );
             let part = runtime.block_on(drive)?;

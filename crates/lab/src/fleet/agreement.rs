@@ -5,10 +5,11 @@
 //! 10 s proves agreement, and only one that was asked for after them disproves it.
 //!
 //! Reading every ledger of a large network would halve what it serves, just when it is to recover.
-//! So only the links among a sample of its nodes are compared.
+//! So the comparison can be kept to the links among a sample of its nodes.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::num::NonZeroU8;
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -20,12 +21,15 @@ use checker::{AGREE_WITHIN, Violation, Violations};
 /// A busy machine's nodes list their peers within this time.
 const TIMELY: Duration = Duration::from_secs(2);
 
-/// Beyond so many nodes, one in [`ONE_IN`] is read.
-const FEW_NODES: usize = 100;
-const ONE_IN: u8 = 3;
+/// When a partition will heal, and of how many nodes one is then read.
+#[derive(Clone, Copy)]
+pub struct Heal {
+    pub at: SystemTime,
+    pub read_one_in: NonZeroU8,
+}
 
-fn is_sampled(node: usize, nodes: usize) -> bool {
-    nodes <= FEW_NODES || base::short_hash(&(node as u64).to_le_bytes())[0].is_multiple_of(ONE_IN)
+fn is_sampled(node: usize, one_in: NonZeroU8) -> bool {
+    base::short_hash(&(node as u64).to_le_bytes())[0] % one_in == 0
 }
 
 /// One end of a link, and the sum of its checkpoint's totals, which only grows.
@@ -84,19 +88,19 @@ pub struct Counts {
 }
 
 impl Agreement {
-    /// `nodes` are this machine's, in order, of so many `in_all`.
+    /// `nodes` are this machine's, in order.
     pub async fn observe(
         observer: &Observer,
         nodes: &[usize],
-        in_all: usize,
+        one_in: NonZeroU8,
         heal: Instant,
     ) -> Self {
         let read = async |node: usize, at: Instant| {
-            if !is_sampled(node, in_all) {
+            if !is_sampled(node, one_in) {
                 return Reading { answer: Answer::Unasked, heights: Vec::new() };
             }
             tokio::time::sleep_until(at.into()).await;
-            if !observer.audit_links([node], |peer| is_sampled(peer, in_all)).await.is_empty() {
+            if !observer.audit_links([node], |peer| is_sampled(peer, one_in)).await.is_empty() {
                 return Reading { answer: Answer::None, heights: Vec::new() };
             }
             let answer = if at.elapsed() <= TIMELY { Answer::Timely } else { Answer::Late };

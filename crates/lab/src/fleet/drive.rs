@@ -11,7 +11,7 @@ use base::Map;
 use client::Endpoint;
 use futures_util::{StreamExt, stream};
 
-use super::agreement::Agreement;
+use super::agreement::{Agreement, Heal};
 use super::deliveries::MISSED;
 use super::machine::Meter;
 use super::timing::{Phase, Timing};
@@ -45,7 +45,7 @@ pub async fn drive(
     workload: Workload,
     hosts: &Hosts,
     start: SystemTime,
-    heal: Option<SystemTime>,
+    heal: Option<Heal>,
     has_one_sender: bool,
 ) -> Result<Part> {
     let members = ready_nodes(dir, start).await?;
@@ -62,7 +62,8 @@ pub async fn drive(
     let run = start.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let name = |topic| format!("{}-{run}", Plan::topic_name(topic));
     let wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
-    let heal = heal.map(|heal| heal.duration_since(start)).transpose();
+    let heal =
+        heal.map(|it| it.at.duration_since(start).map(|after| (after, it.read_one_in))).transpose();
     let heal = heal.ok().context("the heal is before the start")?;
     let (start, duration) = (Instant::now() + wait, plan.workload.duration());
     let enrols = |node| !has_one_sender && hosts.runs(node);
@@ -119,8 +120,9 @@ pub async fn drive(
     // Reading the ledgers takes seconds of CPU, which must not hold up the requests.
     let (runtime, nodes) = (tokio::runtime::Handle::current(), own.clone());
     let agree = tokio::task::spawn_blocking(move || {
-        let observe =
-            |heal| runtime.block_on(Agreement::observe(&auditor, &nodes, in_all, start + heal));
+        let observe = |(after, one_in)| {
+            runtime.block_on(Agreement::observe(&auditor, &nodes, one_in, start + after))
+        };
         (heal.map(observe).unwrap_or_default(), auditor)
     });
     let mut unobserved = Unobserved::default();

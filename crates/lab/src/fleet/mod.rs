@@ -18,6 +18,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 
 use crate::cluster::{Cluster, Setting, Shape};
+pub use agreement::Heal;
 use checker::workload::{Adversary, AdversaryKind, Churn, Joining, Network, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
