@@ -20,6 +20,20 @@ struct Words {
     call: Call,
 }
 
+/// Whether it names its room as `&garden/seeds-1f2e3d4c`, and would not keep to that channel.
+fn drops_channel(call: &Call) -> bool {
+    let room = match call {
+        Call::Send { room, channel: None, thread: None, reply_to: None, .. }
+        | Call::MarkRead { room, channel: None, .. }
+        | Call::Notify { room, channel: None, .. }
+        | Call::AddHook { room, channel: None, .. } => Some(room),
+        Call::Messages(it) if it.channel.is_none() && it.thread.is_none() => Some(&it.room),
+        Call::Search(it) if it.channel.is_none() => it.room.as_ref(),
+        _ => None,
+    };
+    room.is_some_and(|it| it.starts_with(PREFIX) && it.contains(PART))
+}
+
 impl Task {
     /// Makes any call, in the words of the command line.
     pub async fn serve(&mut self, text: &str) -> Outcome {
@@ -32,6 +46,9 @@ impl Task {
             }
         }
         let said = match words.map(Words::try_parse_from) {
+            Some(Ok(Words { call })) if drops_channel(&call) => {
+                Err(invalid("that names a channel; give it as --channel NAME too"))
+            }
             Some(Ok(Words { call })) => self.call(call.clone()).await.map(|it| lines(&call, it)),
             Some(Err(help)) => Ok(help.to_string().lines().map(Into::into).collect()),
             None => Err(invalid("a quotation mark is not closed")),

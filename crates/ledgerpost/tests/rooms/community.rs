@@ -157,6 +157,10 @@ async fn each_channel_is_a_channel_in_irc() {
     say_in(&ada, &room, "general", "hello").await;
     irc.after(&format!("PRIVMSG {general} :hello")).await;
     assert_eq!(irc.history(&format!("LATEST {seeds} * 9")).await, "from IRC");
+    for words in ["send ROOM astray", "mark-read ROOM", "notify ROOM none", "add-hook ROOM CI"] {
+        let command = format!("PRIVMSG RoomServ :{}", words.replace("ROOM", &seeds));
+        irc.ask(&command, "Refused: that names a channel").await;
+    }
 
     ada.call("add_channel", json!({ "room": room, "name": "news", "announcements": true })).await;
     assert_eq!(irc.after(" JOIN ").await, news);
