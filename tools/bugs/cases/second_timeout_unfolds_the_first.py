@@ -1,0 +1,36 @@
+"""What is sent in a timeout is folded, and mentions nobody (communities.md, Stopping spam).
+
+Bob's node runs 0.4.0, so he writes on in a timeout, and Ada sees that folded. She ends the timeout, and later gives him another.
+A community keeps only the last timeout of each member, so his message is now unfolded, and counts as a mention. No fault.
+
+--control: she gives him no second one.
+"""
+
+import os
+from pathlib import Path
+
+import harness
+from chat_rooms import CONTROL
+from founded import network, ready
+from harness import need, within
+from record_rooms import Person, add, start
+
+with network() as net:
+    home, *_ = start(net, 3)
+    harness.BINARY = Path(os.environ["LEDGERPOST_OLD"])
+    old = add(net, "old")
+    ready(old)
+    ada, bob = Person(home, "ada"), Person(old, "bob")
+    room = ada.do("create_community", name="Garden")["room"]
+    bob.do("join", link=ada.do("link", room=room)["link"])
+    ada.do("time_out", room=room, who=bob.id, duration="1h")
+    bob.do("send", room=room, text="@ada spam")
+    need(within(20, lambda: ada.messages(room)), "set-up: the message did not come")
+    ada.do("time_out", room=room, who=bob.id, duration="0s")
+    need(ada.messages(room)[0]["folded"] == "timeout", "set-up: it was not folded")
+    if not CONTROL:
+        ada.do("time_out", room=room, who=bob.id, duration="1h")
+    folded, mentions = ada.messages(room)[0]["folded"], ada.counts(room)["mentions"]
+figure = f"what he sent in the first timeout has folded: {folded}, and makes {mentions} mentions"
+need(folded and not mentions, figure)
+print(figure)
