@@ -519,6 +519,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A room that cannot be followed is held up](a-room-that-cannot-be-followed-is-held-up.md)
 - [A crowd does not repeat its failed read](a-crowd-does-not-repeat-a-failed-read.md)
 - [Verdicts on the core of 0.5.0](promise-verdicts-on-the-core-of-0.5.0.md)
+- [Verdicts on communities and fast rooms](promise-verdicts-on-communities-and-fast-rooms.md)
 - [A budget for the hold's reads stalled streams after restarts](streams-stalled-after-restarts.md)
 - [Verdicts on the core at 3d626c98](promise-verdicts-on-the-core-at-3d626c98.md)
 - [A join that runs out of time keeps what it has read](a-join-keeps-what-it-has-read.md)
