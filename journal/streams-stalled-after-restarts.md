@@ -1,7 +1,7 @@
 # A budget for the hold's reads stalled streams after restarts
 
 The budget that [cured a collapse](the-origin-says-what-has-failed.md) was checked from outside by a model that had not written it. Six stores and three relays ran as processes,
-at 40 ms and 2% loss, with 25 publishes a second on 40 topics. **No stream or page missed a message, but streams stalled long after the faults, and some swapped a sender's messages.**
+at 40 ms and 2% loss, with 25 publishes a second on 40 topics. **No stream or page missed a message, but streams stalled long after the faults.**
 
 These are delivery's p99 in seconds, from one run each. Two or three runs shared three cores, some with a build. The first row is a release build, and the others are debug builds.
 
@@ -17,9 +17,20 @@ The third row points to that budget as the cause. It was not tried against the c
 
 With no fault at all, a quiet topic's message can wait 10 s for such a read. It could before the budget too.
 
-## Swaps, which are not traced
+## The swaps that were none
 
-The checker judges a sender's order only in history, and its silence was at first taken for the streams' too. A count over its records found no swap in six runs of earlier programs, and 13 in three of the four runs of the last two rows.
+The checker judges a sender's order only in history. A count over its records then found 13 swaps in three runs of the last two rows, and none in six earlier ones. Four changes to the hold were suspected. **The count was wrong.**
 
-Four were in a network that was all new. The clearest began before any fault. A reader resumed through another node, 0.9 s after it had left. It got a sender's later messages at once, and the two that
-followed its cursor only 14 s afterwards. The other nine, three of them on bc828bd7, were of messages from before or during the upgrade. No test shows either kind yet.
+Some readers take a page between two streams, and go on from its cursor. It counted only streams' events, so a repeat after a later fault looked like a first delivery.
+In the clearest case, the two messages that seemed 14 s late had come in a page of two, just before the stream that seemed to skip them. That earlier runs had none is not explained: it takes such a page and then a repeat.
+
+A second count took in those pages. It judged 43,956 first deliveries in the three runs, of messages with no failed try, and with clients' own stamps too. These came after one that the client had begun later:
+
+| deliveries | what they were |
+|---|---|
+| 55 | In the upgrade, the later message came through a node of 0.4.0, or in a page. Neither promises a sender's order. |
+| 5 | The client began the first on a WebSocket that had yet to open, while its node started. The second went by HTTP, and was stamped just as the API opened. So the node must have had that one first. A new test shows that the other order holds. |
+| 2 | An acknowledged message from a stream's start was sent again 80 s later. A retry may come late. |
+| 3 | They were acknowledged just before a reader's first stream began. It got them 127 s later among 125 repeats, as it resumed just after two keepers had lost their disks. A keeper with no mark is read from further back, and a cursor does not say where its reader began. |
+
+So nothing was changed in the hold. The last row is a part of a known issue, and is named there.

@@ -751,3 +751,27 @@ fn the_read_that_finds_what_a_cursor_has_passed_is_the_only_one_that_it_needs() 
     let [event] = &world.events(stream)[..] else { panic!("only the other's may go") };
     assert_eq!(first_page(&mut world, other, as_text(&event.cursor)), [held.id]);
 }
+
+/// Just after a start, a stamped publish waits as a retry would. Only its own connection waits behind it.
+#[test]
+fn a_users_other_connection_does_not_overtake_a_publish_that_waits_after_a_restart() {
+    let mut world = World::running(Settings::default());
+    let [reader, writer, _] = world.relays()[..] else { unreachable!() };
+    let live = world.subscribe(reader, &topic(0), None).unwrap();
+    let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.stop(writer);
+    world.start(writer);
+    let sent = [(1, Command::Retry as fn(_) -> _), (2, Command::Publish)].map(|(session, kind)| {
+        world.run_for(SECOND / 2);
+        let record = world.seal(writer, world.now(), &topic(0), b"next");
+        let call = Call { session: (1 << 10 << Call::USER_SHIFT) + session, number: 0 };
+        world.inject(writer, world.now(), Input::Command { call, command: kind(record.clone()) });
+        record.key()
+    });
+    world.run_for(SECOND);
+    let stored = world.page(reader, &topic(0), Start::Latest, 2).unwrap().messages;
+    assert!(stored.iter().map(|it| it.key).eq([sent[1]]), "the first does not wait");
+    let resumed = world.subscribe(writer, &topic(0), Some(after)).unwrap();
+    world.run_for(20 * SECOND);
+    assert_eq!([live, resumed].map(|it| given(&mut world, it)), [sent; 2]);
+}
