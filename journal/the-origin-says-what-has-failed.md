@@ -98,4 +98,4 @@ The same for a message that only a dead root had listed would lose the retries o
 ## Fresh seeds
 
 At dac8eccb, seeds 52002507, 53004643, 53007635 and 53005115 passed, perhaps only since they have moved. Of 76 fresh ones, 77100005 failed: a reader began 0.75 s before a retry, and never got it.
-Its origin had lost its disk 5.7 s earlier, and so did not mark the retry. That fits the known miss within a stream's first second. Marking every `Command::Retry` is the first thing to try.
+Its origin had lost its disk 5.7 s earlier, and so did not mark the retry. That fits the known miss within a stream's first second. Marking every `Command::Retry` is the first thing to try. The seed is now a test that is expected to fail.
