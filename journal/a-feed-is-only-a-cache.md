@@ -12,7 +12,7 @@ Three more things could keep a message away for minutes. We found them by readin
 **What was built.** Every subscription has a watcher, which is on the keepers' disks and is rung until it answers. Beside a feed its bells are held back, except after a break that a keeper sees, and for up to 45 s by one *guard*.
 A feed without recent messages is dropped when it breaks. A check holds no live message back for over 300 ms, and a late root loses its crowd.
 
-**Decision: not adopted yet.** It shortens the others' tail in the simulator, but lengthens the victims' and costs packets, and its last form has not run on real processes. It is the commit "Keep a watcher beside each feed, and drop a feed that breaks".
+**Decision: rejected.** It shortens the others' tail in the simulator, but [on real processes](#on-real-processes) it is worse by every measure. It is commit STREAMS, which the next one reverts.
 Three parts stand alone, and are in use: word of a group that is wholly cut off, frames that wait on spared links, and heartbeats at most 57 s apart. What each gains in packets was not measured.
 
 ## Figures
@@ -41,6 +41,22 @@ The last form also has later changes to the hold for order and to links, which *
 These runs last 40 s, so most guards' bells fall after them. Over 130 s of calm it is 82 packets before and 87 after.
 
 **So bells shorten the others' tail, and cost 6 to 7% more packets, in calm and with a cut.** The targets of 140 packets with outages and 25 to subscribe are missed: a watcher costs about 12 packets, and the request for tips that it replaces cost fewer.
+
+## On real processes
+
+`slow_machines.py … --faults --cells 32`, six runs each, side by side on a quiet host: f90b6153, and that with the last form but for 35 lines.
+
+| | without it | with it |
+|---|---|---|
+| calm: publish p99 | 226 to 350 ms | 384 to 4,320 ms |
+| its delivery p99 | 0.5, 0.6, 1.4, 1.4, 1.4 and 12 s | 1.4, 2.0, 2.8, 3.0, 11 and 16 s |
+| its packets a publish; those of subscriptions | 96 to 117; 10 | 130 to 164; 20 to 27 |
+| faults: the others' failures with a quorum | 0.7, 0.8, 0.9, 3.1, 3.8 and 4.2% | 3.3, 4.0, 4.2, 4.7, 7.3 and 12.7% |
+| their delivery p99 | 9 to 29 s | 22 to 39 s |
+| their packets a publish | 153 to 161 | 184 to 227 |
+| deliveries that never came | 0 | 7, in three runs |
+
+The simulator had put the price at 7% more packets, and here it is about a quarter. These networks are two minutes old, so placing watchers is part of that, and an older network might pay less.
 
 ## What failed
 
