@@ -280,6 +280,22 @@ impl Host for Node {
         false
     }
 
+    fn is_stalled(&self, _: LinkId) -> bool {
+        false
+    }
+
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
+    fn is_spared(&self, _: LinkId) -> bool {
+        false
+    }
+
+    fn lateness(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn is_isolated(&self) -> bool {
         false
     }
@@ -320,16 +336,8 @@ impl Host for Node {
         false
     }
 
-    fn is_cut_off(&self) -> bool {
-        false
-    }
-
-    fn is_spared(&self, _: LinkId) -> bool {
-        false
-    }
-
     fn cell_groups(&self) -> Vec<&Group> {
-        Vec::new()
+        vec![&self.group]
     }
 
     fn group_at(&self, _: u64) -> Option<&Group> {
