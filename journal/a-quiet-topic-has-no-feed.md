@@ -4,7 +4,7 @@
 A month of quiet subscriptions added 123 packets a publish to two outages of a tenth. On a slow core, streams stayed interrupted for minutes after a pause.
 
 **Decision.** On a node that follows over 64 topics, one without a message for ten minutes has only a cursor and a [watcher](../docs/internals/bells.md). A bell causes one read, and a second message opens a feed.
-A topic has a feed or bells, and never both. Feeds work as before, with their tips, beats, moves and paces, so `streams/` has grown. That is one stage of the plan, and [the next](a-feed-is-only-a-cache.md) put bells beside feeds.
+A topic has a feed or bells, and never both. Feeds work as before, with their tips, beats, moves and paces, so `streams/` has grown. That is one stage of the plan, whose rest is below.
 
 ## Figures
 

@@ -4,7 +4,7 @@
 
 **Cause.** Everything came through the root, and silence looks like an idle topic. Only a stream's rare check of history showed the difference.
 
-**Fix.** Word must come another way, so a second home sends [tips](../docs/internals/streams.md#without-a-watcher). They hold prints alone, and at most one leaves in 4 s.
+**Fix.** Word must come another way, so a second home sends [tips](../docs/internals/streams.md#tips). They hold prints alone, and at most one leaves in 4 s.
 
 **Rejected: a second feed.** It doubles the deliveries of busy topics, which are most of them. **Rejected: a link to the second home.** It doubles the shortcuts, and gives that home a whole crowd.
 

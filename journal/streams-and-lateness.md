@@ -80,7 +80,7 @@ The streams have one timer for a follower where they had six lists, one for a fe
 | a source's start, by 2 to 3 s, or up to twice that on a slow link | It asks one more, and takes whichever starts first. A third costs a *move*. |
 | a witness's start | The root goes live with three keepers, and the others join when they can. |
 | a witness's report, by 15 s | Replacing it costs a move. |
-| a message that a [tip](../docs/internals/streams.md#without-a-watcher) has named | Reading history for it costs a *check*. |
-| every packet of a neighbour | Taking it [for dead](../docs/internals/streams.md#without-a-watcher) before its link ends costs a move. |
+| a message that a [tip](../docs/internals/streams.md#tips) has named | Reading history for it costs a *check*. |
+| every packet of a neighbour | Taking it [for dead](../docs/internals/streams.md#when-a-source-dies) before its link ends costs a move. |
 
 `streams/budget.rs` has the budgets of moves and of checks.

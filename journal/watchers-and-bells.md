@@ -58,7 +58,7 @@ By arithmetic, at 40,000 nodes a keeper would ring a subscriber with a live feed
 | the same, and the one expects no answer | 8 |
 | tips, as they are | about 4 |
 
-The model that the plan came from had counted two packets for a bell. So a subscriber with a feed says `Stop` and keeps its tips, and snoozes were [built only later](a-feed-is-only-a-cache.md).
+The model that the plan came from had counted two packets for a bell. So a subscriber with a feed says `Stop` and keeps its tips, and snoozes were not built.
 
 A stop needs no frame to end it: a forward read does, which whoever drops a feed makes anyway. An answer carries its node's latest nonce, so a stop that such a read has overtaken does not count.
 

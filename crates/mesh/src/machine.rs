@@ -303,12 +303,10 @@ pub struct FeedPolicy {
     pub spare: usize,
     /// Any other opens one for two messages within this time, and closes it after as long without any.
     pub linger: std::time::Duration,
-    /// Without this it follows every topic as it must beside keepers that cannot ring. Only tests turn it off.
-    pub watches: bool,
 }
 
 impl Default for FeedPolicy {
     fn default() -> Self {
-        Self { spare: 64, linger: std::time::Duration::from_secs(10 * 60), watches: true }
+        Self { spare: 64, linger: std::time::Duration::from_secs(10 * 60) }
     }
 }

@@ -190,7 +190,7 @@ fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
 #[should_panic(expected = "it is still mending")]
 fn an_overload_ends_after_a_pause_though_every_stream_has_a_feed() {
     for seed in 3..7 {
-        let mut scene = Scene::with(seed, FeedPolicy { watches: false, ..Default::default() });
+        let mut scene = Scene::with(seed, FeedPolicy { spare: usize::MAX, ..Default::default() });
         scene.assert_serves_after(Scene::pause_a_quarter_of_the_stores).assert_is_as_before();
     }
 }

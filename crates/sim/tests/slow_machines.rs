@@ -88,16 +88,14 @@ fn a_machine_that_is_cut_off_adds_few_packets_of_history() {
 #[test]
 #[should_panic(expected = "the other machines refused")]
 fn a_machine_with_twice_the_work_that_it_can_do_gets_no_publishes_of_others_refused() {
-    for seed in (17..22).rev() {
-        let report = run([115, 70, 170, 80, 140, 60, 90, 900], |workload| {
-            workload.scale_to(320);
-            (workload.seed, workload.network.cells, workload.duration_s) = (seed, Some(4), 12.0);
-            workload.traffic.subscriber_nodes.max = 240;
-        });
-        let refused = (0..7).map(|it| report.counters[&format!("machine_{it}_publishes_refused")]);
-        let (refused, offered) = (refused.sum::<f64>(), report.publishes.offered as f64);
-        assert!(refused <= offered / 1000.0, "the other machines refused {refused} of {offered}");
-    }
+    let report = run([115, 70, 170, 80, 140, 60, 90, 900], |workload| {
+        workload.scale_to(320);
+        (workload.network.cells, workload.duration_s) = (Some(4), 12.0);
+        workload.traffic.subscriber_nodes.max = 240;
+    });
+    let refused = (0..7).map(|it| report.counters[&format!("machine_{it}_publishes_refused")]);
+    let (refused, offered) = (refused.sum::<f64>(), report.publishes.offered as f64);
+    assert!(refused <= offered / 1000.0, "the other machines refused {refused} of {offered}");
 }
 
 /// Two machines have more work than they can do, and one of them is cut off. Signing is frequent, so

@@ -7,10 +7,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use base::{Instant, Key, Map, NodeId, Record, Set, Span, Stamp, TopicId};
-use hashlink::{LinkedHashMap, LruCache};
+use hashlink::LinkedHashMap;
 use store::{Came, Direction, Entry, Query, Scan, Stored};
 
-use super::Cover;
 use super::owed::{Limits, Owed, Peal};
 use super::review::{Review, Search};
 use super::roster::{Arrival, Roster, State};
@@ -28,18 +27,6 @@ const ROSTER_LIFE: Duration = Duration::from_secs(6 * 3600);
 const READINGS: usize = 16;
 /// Records or arrivals in one query.
 const PAGE: usize = 2048;
-/// A guard holds a bell for this long, and longer for each watcher of the topic and each other topic that it holds.
-const HOLD: Duration = Duration::from_millis(200);
-const HOLD_EACH: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
-/// The rest of a minute is for its repeats and the read.
-const LONGEST_HOLD: Duration = Duration::from_secs(45);
-/// The least time between two rounds of a topic's fed watchers: as their guard, and for breaks.
-const GUARD_GAP: Duration = Duration::from_secs(4);
-const BREAK_GAP: Duration = Duration::from_secs(3);
-/// A feed that breaks has brought what is older than this, or else its guard tells.
-const BROUGHT: Duration = Duration::from_secs(10);
-/// So many breaks are remembered for rosters that are not in memory. The guard makes up for the rest.
-const MAX_UNFED: usize = 1 << 14;
 
 /// What it may keep in memory.
 #[derive(Clone, Copy)]
@@ -77,12 +64,6 @@ pub struct Belfry {
     review: Review,
     /// Topics whose watchers wait for their turn.
     turns: BTreeSet<(Instant, TopicId)>,
-    /// Those whose fed watchers are to be armed.
-    releases: BTreeSet<(Instant, TopicId)>,
-    /// The feeds that have broken while their watchers were only on the disk: all of a topic's, or one listener's.
-    unfed: LruCache<(TopicId, Option<NodeId>), ()>,
-    /// The last arrival before this start. It cannot know what has become of earlier watchers' feeds.
-    started: Stamp,
     pub owed: Owed,
 }
 
@@ -109,30 +90,16 @@ impl Belfry {
             tickets,
             review,
             turns,
-            releases: BTreeSet::new(),
-            started: last_arrival,
-            unfed: LruCache::new(MAX_UNFED),
             owed,
         }
     }
 
     /// The arrival clock shows `clock`.
-    pub fn on_stored(
-        &mut self,
-        (now, clock): (Instant, Stamp),
-        record: &Record,
-        arrived: Stamp,
-        cover: Cover,
-    ) {
+    pub fn on_stored(&mut self, (now, clock): (Instant, Stamp), record: &Record, arrived: Stamp) {
         if let Some(watcher) = Watcher::of(record) {
             self.on_watcher(now, watcher, Came::of(arrived));
         } else if Came::of(arrived) != Came::Backdated || clock - arrived < RECENT {
-            self.on_arrival(
-                now,
-                Entry { topic: record.topic(), key: record.key() },
-                arrived,
-                cover,
-            );
+            self.on_arrival(now, Entry { topic: record.topic(), key: record.key() }, arrived);
         }
     }
 
@@ -149,32 +116,6 @@ impl Belfry {
             ear.told = roll.number;
             roll.arm(listener);
         }
-    }
-
-    /// A feed of `topic` has broken, for one listener or perhaps for any.
-    pub fn unfeed(&mut self, now: Instant, topic: TopicId, only: Option<NodeId>) {
-        let roster = self.rosters.get_mut(&topic.prefix());
-        if roster.as_ref().is_none_or(|it| it.reached.is_some() || it.shed.is_some()) {
-            self.unfed.insert((topic, only), ());
-        }
-        let Some(roster) = roster else { return };
-        let has_brought = roster.cover == Cover::Full && now - roster.news.at > BROUGHT;
-        let Some(roll) = roster.rolls.get_mut(&topic).filter(|it| it.has_fed()) else { return };
-        match only {
-            Some(_) => roll.unfeed(only, has_brought),
-            None => self.plan_release(now, topic, Cover::None),
-        }
-        self.ring(now, topic);
-    }
-
-    /// The listener reads `topic` forwards, so it needs no bell for what has come, unless as a guard's.
-    pub fn on_read(&mut self, now: Instant, listener: NodeId, topic: TopicId) {
-        if let Some(roster) = self.rosters.get_mut(&topic.prefix())
-            && let Some(roll) = roster.rolls.get_mut(&topic)
-        {
-            roll.unfeed(Some(listener), roster.cover == Cover::Full);
-        }
-        self.unfeed(now, topic, Some(listener));
     }
 
     /// Rings every armed watcher in `span`.
@@ -195,12 +136,11 @@ impl Belfry {
             let entries = self.owed.entries(&listener);
             let Some(debt) = self.owed.settle(&listener, topic, number) else { continue };
             settled += 1;
-            let is_overtaken = debt.rearmed.is_some_and(|last| !follows(nonce, last));
-            let heed = if is_overtaken { Heed::Armed } else { heed };
+            let stops = heed == Heed::Stop && debt.rearmed.is_none_or(|last| follows(nonce, last));
             let roll =
                 self.rosters.get_mut(&topic.prefix()).and_then(|it| it.rolls.get_mut(&topic));
             let Some(roll) = roll.filter(|it| it.ears.contains_key(&listener)) else {
-                if number < debt.bell.number && heed != Heed::Stop {
+                if number < debt.bell.number && !stops {
                     self.owed.add(now, listener, entries, debt.bell);
                 }
                 continue;
@@ -212,12 +152,12 @@ impl Belfry {
             if ear.state == State::Rung {
                 // Its roster may be newer than the bell's last news.
                 ear.told = if number < debt.bell.number { 0 } else { number };
-                match heed {
-                    Heed::Stop => ear.state = State::Stopped,
-                    Heed::Fed => roll.hold(listener),
-                    Heed::Armed => roll.arm(listener),
+                if stops {
+                    ear.state = State::Stopped;
+                } else {
+                    roll.arm(listener);
+                    self.ring(now, topic);
                 }
-                self.ring(now, topic);
             }
         }
         self.owed.on_answered(now, &listener, settled);
@@ -244,21 +184,10 @@ impl Belfry {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let firsts = self.turns.first().into_iter().chain(self.releases.first());
-        firsts.map(|it| it.0).fold(self.owed.next_wake(), Ord::min)
+        self.turns.first().map_or(Instant::MAX, |it| it.0).min(self.owed.next_wake())
     }
 
     pub fn wake(&mut self, now: Instant) {
-        while let Some(&(at, topic)) = self.releases.first().filter(|it| it.0 <= now) {
-            self.releases.pop_first();
-            if let Some(roster) = self.rosters.get_mut(&topic.prefix())
-                && let Some(roll) = roster.rolls.get_mut(&topic).filter(|it| it.release == Some(at))
-            {
-                (roll.release, roll.released) = (None, now);
-                roll.unfeed(None, roster.cover == Cover::Full && now - roster.news.at > BROUGHT);
-                self.ring(now, topic);
-            }
-        }
         while let Some(&(_, topic)) = self.turns.first().filter(|it| it.0 <= now) {
             self.turns.pop_first();
             self.ring(now, topic);
@@ -331,11 +260,10 @@ impl Belfry {
     }
 
     fn on_watcher(&mut self, now: Instant, watcher: Watcher, came: Came) {
-        let watcher = Watcher { has_feed: watcher.has_feed && came == Came::Published, ..watcher };
-        let Watcher { listener, topic, entries, has_feed } = watcher;
+        let Watcher { listener, topic, entries } = watcher;
         let Some(roster) = self.rosters.get_mut(&topic.prefix()) else { return };
-        // A listener without a feed reads once its publish has ended, which a copy may follow by any time.
-        let has_read = came == Came::Published && !has_feed && now - roster.news.at > DEADLINE;
+        // Its listener reads once its publish has ended, which a copy may follow by any time.
+        let has_read = came == Came::Published && now - roster.news.at > DEADLINE;
         self.weight -= roster.weight();
         roster.add(watcher, has_read);
         self.weight += roster.weight();
@@ -348,35 +276,20 @@ impl Belfry {
         } else if let Some(debt) = self.owed.debt(&listener, topic) {
             debt.rearmed = Some(UNKNOWN_NONCE);
         }
-        if !has_feed {
-            roll.unfeed(Some(listener), has_read);
-        }
         self.ring(now, topic);
         self.make_room(now, topic.prefix());
     }
 
-    fn on_arrival(
-        &mut self,
-        now: Instant,
-        Entry { topic, key }: Entry,
-        arrived: Stamp,
-        cover: Cover,
-    ) {
+    fn on_arrival(&mut self, now: Instant, Entry { topic, key }: Entry, arrived: Stamp) {
         if !topic.is_watchers()
-            && !self.on_news(now, topic.prefix(), Some((arrived, Print::of(key), topic)), cover)
+            && !self.on_news(now, topic.prefix(), Some((arrived, Print::of(key), topic)))
         {
             self.review.add(Search::Arrivals(arrived));
         }
     }
 
     /// With no `arrival`, it is for all watchers at `position`. Returns false if there is no room to find them.
-    fn on_news(
-        &mut self,
-        now: Instant,
-        position: u64,
-        arrival: Option<Arrival>,
-        cover: Cover,
-    ) -> bool {
+    fn on_news(&mut self, now: Instant, position: u64, arrival: Option<Arrival>) -> bool {
         let is_old = |it: &Roster| now - it.made > ROSTER_LIFE || it.shed.is_some();
         if self.rosters.get(&position).is_some_and(|it| it.reached.is_none() && is_old(it)) {
             self.evict(now, position);
@@ -393,9 +306,8 @@ impl Belfry {
         };
         self.number += 1;
         roster.news.note((self.number, now), arrival);
-        roster.cover = cover;
         let concerned = roster.concerned(arrival.map(|it| it.2));
-        concerned.iter().for_each(|it| roster.rolls[it].note(self.number));
+        concerned.iter().for_each(|it| roster.rolls[it].number = self.number);
         concerned.into_iter().for_each(|it| self.ring(now, it));
         true
     }
@@ -410,14 +322,7 @@ impl Belfry {
         let roster = &mut self.rosters[&position];
         self.weight -= roster.weight();
         let live = page.iter().filter(|it| it.stored_at >= expired);
-        let read = |it: &Stored| {
-            let watcher @ Watcher { listener, topic, .. } = Watcher::of(&it.record)?;
-            let is_unfed =
-                [None, Some(listener)].iter().any(|it| self.unfed.contains_key(&(topic, *it)));
-            let is_fresh = it.arrived > self.started && Came::of(it.arrived) == Came::Published;
-            Some(Watcher { has_feed: watcher.has_feed && is_fresh && !is_unfed, ..watcher })
-        };
-        let watchers: Vec<_> = live.filter_map(read).collect();
+        let watchers: Vec<_> = live.filter_map(|it| Watcher::of(&it.record)).collect();
         watchers.iter().for_each(|it| roster.add(*it, false));
         self.weight += roster.weight();
         roster.reached = page.last().filter(|_| more).map(|it| it.record.key());
@@ -436,12 +341,10 @@ impl Belfry {
         if let Some(Search::Watchers(_)) = self.review.search() {
             let watched = entries.iter().map(|it| it.0.topic).filter(|it| it.is_watchers());
             let positions: Set<_> = watched.map(|it| it.prefix()).chain(reached).collect();
-            positions.into_iter().for_each(|it| _ = self.on_news(now, it, None, Cover::None));
+            positions.into_iter().for_each(|it| _ = self.on_news(now, it, None));
             return self.review.go_on(last, true);
         }
-        entries
-            .iter()
-            .for_each(|&(entry, arrived)| self.on_arrival(now, entry, arrived, Cover::None));
+        entries.iter().for_each(|&(entry, arrived)| self.on_arrival(now, entry, arrived));
         let is_unwatched = |it: &Roster| it.reached.is_none() && it.shed.is_none() && it.len == 0;
         let roster = reached.and_then(|it| self.rosters.get(&it));
         self.review.go_on(last, roster.is_some_and(|it| is_unwatched(it)));
@@ -456,30 +359,6 @@ impl Belfry {
             self.owed.add(now, listener, entries, roster.news.bell(topic, self.number));
         }
         self.turns.extend(roll.next_turn().map(|at| (at, topic)));
-        if roll.is_held() {
-            let cover = roster.cover;
-            self.plan_release(now, topic, cover);
-        }
-    }
-
-    /// Has the topic's fed watchers armed as soon as one must that has this `cover`.
-    fn plan_release(&mut self, now: Instant, topic: TopicId, cover: Cover) {
-        let roll = &mut self.rosters[&topic.prefix()].rolls[&topic];
-        let at = match cover {
-            Cover::Full => return,
-            Cover::Guard(_) if roll.release.is_some() => return,
-            Cover::Guard(longer) => {
-                let (ears, others) = (roll.ears.len() as u32, self.releases.len() as u32);
-                let hold = HOLD + HOLD_EACH.0 * ears + HOLD_EACH.1 * others + longer;
-                (now + hold.min(LONGEST_HOLD)).max(roll.released + GUARD_GAP)
-            }
-            Cover::None => now.max(roll.broken + BREAK_GAP),
-        };
-        if roll.release.is_none_or(|planned| at < planned) {
-            roll.release.replace(at).inspect(|&old| _ = self.releases.remove(&(old, topic)));
-            roll.broken = if cover == Cover::None { at } else { roll.broken };
-            self.releases.insert((at, topic));
-        }
     }
 
     /// The roster at `position` has grown.

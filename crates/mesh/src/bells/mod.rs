@@ -14,10 +14,10 @@ mod ways;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Identity, Instant, Map, NodeId, Record, Stamp, TopicId, codec};
+use base::{Identity, Instant, Map, NodeId, Record, Stamp, TopicId, codec};
 use hashlink::LruCache;
 use ledger::Ledger;
-use membership::{Abilities, Directory, Group};
+use membership::{Abilities, Directory};
 use store::{Direction, Query, StoreError};
 
 use self::belfry::Belfry;
@@ -37,10 +37,6 @@ const MAX_HEARD: usize = 1 << 16;
 const PARCELS_BYTES: usize = 256;
 const BELL_BYTES: usize = 64;
 
-/// Repeats would feed an overload. So a bell's answer may take so many times the queue beyond the usual one.
-const LATE_TRIPS: u32 = 40;
-const USUAL_QUEUE: Duration = Duration::from_millis(50);
-
 /// How soon a listener must watch again.
 pub fn renewal(retention: Duration) -> Duration {
     (LIFE / 2).min(retention / 4)
@@ -54,32 +50,6 @@ pub fn can_ring(directory: &Directory, me: &NodeId, is_member: bool, topic: Topi
         && !directory.is_empty()
         && all_can(topic.prefix())
         && all_can(directory.position_of(me))
-}
-
-/// A topic's homes and then its spares, in the order in which they are wanted as the root of its feeds.
-pub fn keepers_in_turn(group: &Group, topic: TopicId) -> Option<Vec<NodeId>> {
-    let mut keepers = group.keepers.to_vec();
-    keepers.get_mut(..COPIES)?.rotate_left(usize::from(topic.0[15]) % COPIES);
-    Some(keepers)
-}
-
-/// Whether `keeper` rings at once for a listener that has lost its feed. Every message is on one that
-/// does: the first home, or else a spare.
-pub fn rings_first(group: &Group, topic: TopicId, keeper: &NodeId) -> bool {
-    keepers_in_turn(group, topic).is_none_or(|all| !all[1..COPIES].contains(keeper))
-}
-
-/// How far a keeper can count on a feed to bring an arrival to those of its watchers that have one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Cover {
-    /// Not at all, so it rings at once.
-    #[default]
-    None,
-    /// It rings a while later, in case the root or a relay keeps quiet or has failed unnoticed. A keeper
-    /// with many feeds waits so much longer.
-    Guard(Duration),
-    /// Another keeper does that.
-    Full,
 }
 
 /// What it needs of the rest of the node.
@@ -122,15 +92,9 @@ impl Bells {
     }
 
     /// The record that has `topic`'s keepers ring this node, once it is published.
-    pub fn watcher(
-        &mut self,
-        cx: &Context,
-        (topic, has_feed): (TopicId, bool),
-        sent_at: Stamp,
-    ) -> Record {
+    pub fn watcher(&mut self, cx: &Context, topic: TopicId, sent_at: Stamp) -> Record {
         let entries = ways::entries(cx, topic.prefix());
-        Watcher { listener: cx.identity.id(), topic, entries, has_feed }
-            .record(sent_at, self.rng.u32(..))
+        Watcher { listener: cx.identity.id(), topic, entries }.record(sent_at, self.rng.u32(..))
     }
 
     /// Answers the last [`Ring`] of `keeper` for `topic`. `nonce` is that of this node's latest request.
@@ -160,7 +124,7 @@ impl Bells {
     }
 
     /// Call for each leg that this store is asked to serve.
-    pub fn handle_service(&mut self, cx: &Context, service: &Service) {
+    pub fn handle_service(&mut self, now: Instant, service: &Service) {
         let (Some(belfry), nonce) = (&mut self.belfry, service.attempt.nonce) else { return };
         let wanted = match &service.work {
             Work::Store(bundle) => Watcher::of(&bundle[0]).map(|it| (it.listener, it.topic)),
@@ -169,30 +133,12 @@ impl Bells {
                     .then_some((read.origin, read.topic))
             }
         };
-        let Some((listener, topic)) = wanted else { return };
-        belfry.rearm(cx.now, listener, topic, nonce);
-        // So does one that has lost its feed.
-        if matches!(service.work, Work::Read(_))
-            && rings_first(cx.directory.group(topic.prefix()), topic, &cx.identity.id())
-        {
-            belfry.on_read(cx.now, listener, topic);
-        }
-    }
-
-    /// A feed of `topic` has broken, for one listener or perhaps for any.
-    pub fn handle_break(&mut self, now: Instant, topic: TopicId, only: Option<NodeId>) {
-        self.belfry.iter_mut().for_each(|belfry| belfry.unfeed(now, topic, only));
+        wanted.into_iter().for_each(|(listener, topic)| belfry.rearm(now, listener, topic, nonce));
     }
 
     /// `now` comes with the arrival clock.
-    pub fn handle_stored(
-        &mut self,
-        now: (Instant, Stamp),
-        record: &Record,
-        arrived: Stamp,
-        cover: Cover,
-    ) {
-        self.belfry.iter_mut().for_each(|belfry| belfry.on_stored(now, record, arrived, cover));
+    pub fn handle_stored(&mut self, now: (Instant, Stamp), record: &Record, arrived: Stamp) {
+        self.belfry.iter_mut().for_each(|belfry| belfry.on_stored(now, record, arrived));
     }
 
     /// `today` is a date that has surely come.
@@ -223,7 +169,6 @@ impl Bells {
     pub fn tick(&mut self, cx: &Context, fellows: &[NodeId]) {
         let Some(belfry) = &mut self.belfry else { return };
         belfry.tick();
-        belfry.owed.slack = LATE_TRIPS * cx.transfer.hidden_queue().saturating_sub(USUAL_QUEUE);
         self.outages.tick(cx, fellows).into_iter().for_each(|span| belfry.raise_alarm(span));
     }
 
@@ -245,12 +190,7 @@ impl Bells {
             } else if let Some((ticket, query)) = self.belfry.as_mut()?.take_query() {
                 return Some(Action::Query(ticket, query));
             } else {
-                let mut peal = self.belfry.as_mut()?.take_peal(cx.now)?;
-                // The keepers of a topic begin with different entries, so that a dead one delays nothing.
-                let keepers = &cx.directory.group(peal.bells[0].topic.prefix()).keepers;
-                let rank = keepers.iter().position(|it| *it == cx.identity.id()).unwrap_or(0);
-                peal.entries.sort_unstable_by_key(|it| it.0);
-                peal.entries.rotate_left(rank % 2);
+                let peal = self.belfry.as_mut()?.take_peal(cx.now)?;
                 self.send(cx, peal.listener, &Note::Bells(peal.bells), &peal.entries, peal.tries);
             }
         }

@@ -27,8 +27,6 @@ pub struct Limits {
 
 pub struct Owed {
     limits: Limits,
-    /// How much longer an answer may now take, since this node's packets are late.
-    pub slack: Duration,
     /// The one that has been silent for the longest time is first.
     calls: LinkedHashMap<NodeId, Call>,
     count: usize,
@@ -69,8 +67,8 @@ pub struct Peal {
 
 impl Owed {
     pub fn new(limits: Limits) -> Self {
-        let (slack, calls, count, repeats, due, dropped) = Default::default();
-        Self { limits, slack, calls, count, repeats, due, dropped }
+        let (calls, count, repeats, due, dropped) = Default::default();
+        Self { limits, calls, count, repeats, due, dropped }
     }
 
     pub fn has(&self, listener: &NodeId) -> bool {
@@ -190,7 +188,7 @@ impl Owed {
 
     /// Sends up to `most` of the bells that left at least `age` ago, the oldest first.
     fn repeat(&mut self, now: Instant, listener: &NodeId, most: usize, age: Duration) {
-        let (debts, age) = (&mut self.calls[listener].debts, age + self.slack);
+        let debts = &mut self.calls[listener].debts;
         for _ in 0..most {
             let Some((&topic, _)) = debts.front().filter(|it| now - it.1.sent >= age) else {
                 return;

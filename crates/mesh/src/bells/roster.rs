@@ -6,7 +6,6 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{Instant, Key, Map, NodeId, Stamp, TopicId};
 
-use super::Cover;
 use crate::wire::bell::{Bell, MAX_NAMED, Watcher};
 use crate::wire::frame::{Print, ShortId};
 
@@ -22,8 +21,6 @@ pub struct Roster {
     /// How many watchers those have.
     pub len: usize,
     pub news: News,
-    /// That of the last arrival.
-    pub cover: Cover,
     pub made: Instant,
     /// While it is read from the log: the key that the reading has reached, from the newest down.
     pub reached: Option<Key>,
@@ -53,14 +50,6 @@ pub struct Roll {
     pub number: u64,
     /// None is rung before this.
     next_turn: Instant,
-    /// Whether any may be [fed](State::Fed), and any of those may have news.
-    has_fed: bool,
-    is_held: bool,
-    /// When the fed ones are to be armed, and when they last were.
-    pub release: Option<Instant>,
-    pub released: Instant,
-    /// When they last were, or will be, for a break in their feed.
-    pub broken: Instant,
 }
 
 pub struct Ear {
@@ -76,14 +65,12 @@ pub enum State {
     /// It is owed a bell.
     Rung,
     Stopped,
-    /// A feed brings it the messages, so its bells are held back.
-    Fed,
 }
 
 impl Roster {
     pub fn new(made: Instant) -> Self {
-        let (rolls, len, news, cover, shed) = Default::default();
-        Self { rolls, len, news, cover, made, reached: Some(Key::MAX), shed }
+        let (rolls, len, news, shed) = Default::default();
+        Self { rolls, len, news, made, reached: Some(Key::MAX), shed }
     }
 
     /// What it counts for in the cache.
@@ -96,12 +83,14 @@ impl Roster {
         let number = self.news.number;
         let roll =
             self.rolls.entry(watcher.topic).or_insert_with(|| Roll { number, ..<_>::default() });
-        let Watcher { listener, entries, has_feed, .. } = watcher;
-        if !roll.ears.contains_key(&listener) {
+        if !roll.ears.contains_key(&watcher.listener) {
             let told = if has_read { number } else { 0 };
-            roll.ears.insert(listener, Ear { entries, state: State::Rung, told });
+            roll.ears.insert(
+                watcher.listener,
+                Ear { entries: watcher.entries, state: State::Rung, told },
+            );
+            roll.arm(watcher.listener);
             self.len += 1;
-            if has_feed { roll.hold(listener) } else { roll.arm(listener) }
         }
     }
 
@@ -144,41 +133,6 @@ impl Roll {
             State::Armed => {}
             _ if ear.told < self.number => self.armed.push_front(listener),
             _ => self.armed.push_back(listener),
-        }
-    }
-
-    pub fn hold(&mut self, listener: NodeId) {
-        let ear = &mut self.ears[&listener];
-        debug_assert_ne!(ear.state, State::Armed);
-        (ear.state, self.has_fed) = (State::Fed, true);
-        self.is_held |= ear.told < self.number;
-    }
-
-    /// The topic has had the arrival with this number.
-    pub fn note(&mut self, number: u64) {
-        (self.number, self.is_held) = (number, self.has_fed);
-    }
-
-    pub fn has_fed(&self) -> bool {
-        self.has_fed
-    }
-
-    /// Whether a fed one may have news.
-    pub fn is_held(&self) -> bool {
-        self.is_held
-    }
-
-    /// Arms the fed ones, or `only` one. If their feed `has_brought` all so far, that needs no bell.
-    pub fn unfeed(&mut self, only: Option<NodeId>, has_brought: bool) {
-        let all = only.map_or_else(|| self.ears.keys().copied().collect(), |it| vec![it]);
-        for listener in all {
-            if let Some(ear) = self.ears.get_mut(&listener).filter(|it| it.state == State::Fed) {
-                ear.told = if has_brought { self.number } else { ear.told };
-                self.arm(listener);
-            }
-        }
-        if only.is_none() {
-            (self.has_fed, self.is_held) = (false, false);
         }
     }
 

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use base::{NodeId, Record, Stamp, TopicId};
-use store::{Answer, Came, StoreError};
+use store::{Answer, StoreError};
 
 use super::Core;
 use crate::bells::{Action, Bells, Context};
 use crate::keeper::Caller;
 use crate::machine::LinkId;
-use crate::transfer::Service;
 use crate::wire::bell::{Heed, Parcel};
 use crate::wire::frame::Frame;
 
@@ -48,13 +47,7 @@ impl Core {
     pub(super) fn bells_on_stored(&mut self, record: &Record, arrived: Stamp) {
         let now = self.now.instant;
         let clock = self.keeper.as_ref().map_or(arrived, |it| it.clock(now));
-        let cover = self.streams_cover(record.topic(), Came::of(arrived));
-        self.bells.handle_stored((now, clock), record, arrived, cover);
-    }
-
-    pub(super) fn bells_on_service(&mut self, service: &Service) {
-        let (bells, cx) = &mut self.bells();
-        bells.handle_service(cx, service);
+        self.bells.handle_stored((now, clock), record, arrived);
     }
 
     pub(super) fn bells_on_answer(&mut self, ticket: u64, answer: Result<Answer, StoreError>) {
@@ -63,7 +56,7 @@ impl Core {
     }
 
     /// Has the keepers of `topic` ring this node. Answered by one [`Core::streams_on_watched`].
-    pub(super) fn watch(&mut self, topic: TopicId, has_feed: bool) {
+    pub(super) fn watch(&mut self, topic: TopicId) {
         // A node whose clock is wrong can still subscribe.
         let is_right = self.clocks.is_shared(self.now, &self.links, self.gossip.directory());
         let ahead_ms =
@@ -71,7 +64,7 @@ impl Core {
         let error = Duration::from_millis(ahead_ms.unsigned_abs());
         let sent_at = if ahead_ms > 0 { self.now.wall - error } else { self.now.wall + error };
         let (bells, cx) = &mut self.bells();
-        let record = bells.watcher(cx, (topic, has_feed), sent_at);
+        let record = bells.watcher(cx, topic, sent_at);
         let (client, mut cx, _) = self.client();
         client.watch(&mut cx, topic, record);
     }

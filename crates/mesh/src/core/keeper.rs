@@ -159,7 +159,7 @@ impl Core {
     }
 
     pub(super) fn serve(&mut self, service: Service) {
-        self.bells_on_service(&service);
+        self.bells.handle_service(self.now.instant, &service);
         let queued = match service.work {
             Work::Store(_) => self.feed_queue(service.work.topic()),
             Work::Read(_) => Duration::ZERO,

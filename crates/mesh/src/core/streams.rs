@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use base::{Instant, Refusal, TopicId};
-use store::{Answer, Came, StoreError};
+use store::{Answer, StoreError};
 
 use super::Core;
 use super::saved::Shelf;
 use crate::api::{Call, Command};
-use crate::bells::Cover;
 use crate::client;
 use crate::keeper::Caller;
 use crate::link::Link;
@@ -45,8 +44,7 @@ impl Core {
             Action::Widen(it) => self.widen(it.reader, it.topic, it.page, it.cut),
             Action::Handover(it) => self.chapters.handle_handover(self.now.instant, *it),
             Action::Shortcut(store) => self.want_shortcut(store),
-            Action::Watch { topic, has_feed } => self.watch(topic, has_feed),
-            Action::Break(topic, only) => self.bells.handle_break(self.now.instant, topic, only),
+            Action::Watch(topic) => self.watch(topic),
             Action::SaveWatcher(topic, value) => self.save(Shelf::Watchers, &topic.0, value),
             Action::Heed(topic, keeper, heed) => self.heed(topic, keeper, heed),
             Action::Call(contact) => self.overlay.call(self.now.instant, contact),
@@ -73,11 +71,6 @@ impl Core {
     pub(super) fn streams_on_watched(&mut self, topic: TopicId, outcome: Result<(), Refusal>) {
         let (streams, host) = &mut self.streams();
         streams.handle_watched(host, topic, outcome);
-    }
-
-    pub(super) fn streams_cover(&mut self, topic: TopicId, came: Came) -> Cover {
-        let (streams, host) = &mut self.streams();
-        streams.cover(host, topic, came)
     }
 
     pub(super) fn streams_on_ring(&mut self, ring: Ring) {

@@ -49,8 +49,7 @@ pub struct Budgets {
     pub urgent: Pace,
     pub quiet: Pace,
     pub sweeps: Pace,
-    /// The usual one, as of the last tick.
-    pub backlog: Duration,
+    pub is_behind: bool,
     load: Bucket,
 }
 
@@ -58,8 +57,8 @@ impl Default for Budgets {
     fn default() -> Self {
         let (moves, slow_moves, checks, busy_checks) = (MOVES, SLOW_MOVES, CHECKS, BUSY_CHECKS);
         let (urgent, quiet, sweeps) = (URGENT, QUIET, SWEEPS);
-        let (backlog, load) = Default::default();
-        Self { moves, slow_moves, checks, busy_checks, urgent, quiet, sweeps, backlog, load }
+        let (is_behind, load) = Default::default();
+        Self { moves, slow_moves, checks, busy_checks, urgent, quiet, sweeps, is_behind, load }
     }
 }
 
@@ -84,18 +83,14 @@ impl Cx<'_> {
 
     /// A node with few requests of its own learns of an overload only from its links.
     pub fn is_strained(&self) -> bool {
-        self.host.is_strained() || self.is_behind()
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.budgets.backlog > BEHIND
+        self.host.is_strained() || self.budgets.is_behind
     }
 
     /// Call twice a second, with the starts that have since succeeded, and failed for load.
     pub fn set_paces(&mut self, started: usize, shed: usize) {
         let is_shed = shed > started;
         let backlog = self.host.usual_backlog();
-        self.budgets.backlog = backlog;
+        self.budgets.is_behind = backlog > BEHIND;
         self.budgets.sweeps.tick(is_shed || backlog > CROWDED, true);
         // Failures take seconds to show, so their absence is no reason to go faster.
         self.budgets.urgent.tick(is_shed, started > 0);

@@ -43,16 +43,12 @@ pub trait Host {
     fn backlog(&self, link: LinkId) -> Duration;
     /// The middle one among the members that were heard last.
     fn usual_backlog(&self) -> Duration;
-    /// How much longer than at best this node's round trips take, with most of its neighbours.
-    fn lateness(&self) -> Duration;
     /// The link over which `peer` may be asked for work.
     fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
     /// That link, or else a shortcut, which carries only streams.
     fn feed_from(&self, store: &NodeId) -> Option<LinkId>;
     /// The link is stalled or swamped, or its peer is not trusted.
     fn is_doubtful(&self, link: LinkId) -> bool;
-    /// Its peer has been silent for longer than it takes to answer.
-    fn is_stalled(&self, link: LinkId) -> bool;
     /// Most neighbours are out of reach.
     fn is_cut_off(&self) -> bool;
     /// It is so, and a frame on this link would most likely only end it.
@@ -79,7 +75,6 @@ pub trait Host {
     fn can_ring(&self, topic: TopicId) -> bool;
     /// The groups of this node's cell, if there are other cells.
     fn cell_groups(&self) -> Vec<&Group>;
-    /// That of a position, once the directory has any.
     fn group_at(&self, position: u64) -> Option<&Group>;
     /// Whether the neighbour sits in the cell of `position`.
     fn is_entry(&self, link: LinkId, position: u64) -> bool;
@@ -127,12 +122,7 @@ pub enum Action {
     /// Wants a link to this store, for streams. Answered by [`Streams::handle_shortcut`](super::Streams::handle_shortcut).
     Shortcut(NodeId),
     /// Places a watcher. Answered by [`Streams::handle_watched`](super::Streams::handle_watched).
-    Watch {
-        topic: TopicId,
-        has_feed: bool,
-    },
-    /// A feed that this keeper serves has broken, for one subscriber or perhaps for any.
-    Break(TopicId, Option<NodeId>),
+    Watch(TopicId),
     /// Saves how long a topic's watcher is good for, or forgets it.
     SaveWatcher(TopicId, Option<Vec<u8>>),
     /// Answers that keeper's bell.
@@ -171,10 +161,6 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn backlog(&self) -> Duration {
-        self.budgets.backlog
-    }
-
     pub fn cx<'a>(&'a mut self, host: &'a mut dyn Host) -> Cx<'a> {
         let Self { out, billing, budgets, replay } = self;
         Cx { now: host.now().instant, host, out, billing, budgets, replay }

@@ -5,9 +5,10 @@
 //! | [`feed`] | a keeper's signed reports of what it stores |
 //! | [`channel`] | the tree that carries a topic from one keeper to its subscribers |
 //! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
-//! | [`quiet`] | watchers, and which followed topics have a channel beside theirs |
+//! | [`quiet`] | which followed topics have a channel, and which only wait for a bell |
 //! | [`replay`] | what has gone by lately, for streams that move here |
-//! | [`unwatched`] | word of new messages and of dead sources, where no bell can ring |
+//! | [`lookout`] | word that a source has died |
+//! | [`tips`] | word of new messages, past a source that keeps quiet |
 //! | [`budget`] | what may be done only because something is late |
 //! | [`billing`], [`outbox`] | receipts, and the frames that wait for company |
 
@@ -20,6 +21,7 @@ mod follow;
 mod given;
 mod headway;
 mod host;
+mod lookout;
 mod outbox;
 mod quiet;
 mod recent;
@@ -29,11 +31,9 @@ mod sink;
 mod surroundings;
 #[cfg(test)]
 mod tests;
-mod unwatched;
+mod tips;
 
-use std::time::Duration;
-
-use base::{COPIES, Instant, Key, NodeId, Now, Record, Refusal, Stamp, TopicId};
+use base::{Instant, Key, Now, Record, Refusal, Stamp, TopicId};
 use store::{Answer, Came, StoreError};
 
 pub use self::archive::Archivist;
@@ -45,24 +45,17 @@ pub use self::given::{Given, Novelty};
 pub use self::headway::{HELD_UP, Headway};
 pub use self::host::Action;
 use self::host::{Host, Shared};
+use self::lookout::Lookout;
 use self::quiet::{Entrance, Order, Topics};
 use self::sink::Sink;
 pub use self::surroundings::Surroundings;
-use self::unwatched::lookout::Lookout;
-use self::unwatched::tips::{self, Tips};
+use self::tips::Tips;
 use crate::api::{Call, Command};
-use crate::bells::Cover;
 use crate::client;
 use crate::link::{LOCAL, Link};
 use crate::machine::{FeedPolicy, LinkId};
 use crate::wire::bell::{EVERY_TOPIC, Heed, Ring};
 use crate::wire::frame::{Frame, Print, Upstream};
-
-/// For each feed beyond a few, a guard holds its bells so much longer.
-const FEW_FEEDS: usize = 40;
-const HOLD_EACH: Duration = Duration::from_millis(500);
-/// And for so many times the usual backlog, since they are not yet needed where everything is late.
-const HOLD_BACKLOGS: u32 = 200;
 
 #[derive(Default)]
 pub struct Streams {
@@ -72,8 +65,6 @@ pub struct Streams {
     topics: Topics,
     lookout: Lookout,
     tips: Tips,
-    /// Bells that are answered at the next tick.
-    unanswered: Vec<(TopicId, NodeId)>,
     shared: Shared,
 }
 
@@ -180,7 +171,9 @@ impl Streams {
             }
             Frame::Poll { topic, stream, prompt } => {
                 self.feeds.on_poll(cx, link, (topic, stream), prompt);
-                self.channels.on_poll(cx, link, (topic, stream), prompt);
+                if self.channels.sinks(topic).any(|sink| sink == link) {
+                    self.channels.probe(cx, topic, channel::PROBE_PAUSE);
+                }
             }
             Frame::Want { topic, stream, prints } => {
                 self.feeds.on_want(link, topic, stream, prints)
@@ -198,28 +191,6 @@ impl Streams {
         self.feeds.on_stored(now, record, arrived);
         if Came::of(arrived) != Came::Backdated {
             self.tips.on_stored(record.topic(), (arrived, Print::of(record.key())));
-        }
-    }
-
-    /// How far this keeper can count on the topic's feeds. The last home and the spares are the guards.
-    /// So is any other keeper unless the first home is the root, and has not shared a crowd with the last.
-    pub fn cover(&self, host: &dyn Host, topic: TopicId, came: Came) -> Cover {
-        let (me, roots) = (host.id(), || self.feeds.roots(topic));
-        let keepers = channel::keepers_in_turn(host, topic).unwrap_or_default();
-        let is_served = roots().next().is_some() && !roots().any(|it| host.is_stalled(it));
-        // A spare takes a publish in a dead root's place. A pointer is news in the topic beside it too.
-        let stands_in = came == Came::Published && keepers.iter().skip(COPIES).any(|it| *it == me);
-        if stands_in && !is_served || topic.is_contents() {
-            return Cover::None;
-        }
-        let is_first = |link| keepers.first() == Some(&host.peer(link).unwrap_or(me));
-        let is_plain = roots().any(is_first) && !self.channels.is_shared(topic);
-        match is_plain && keepers.iter().take(COPIES - 1).any(|it| *it == me) {
-            true => Cover::Full,
-            false => {
-                let many = self.feeds.len().saturating_sub(FEW_FEEDS) as u32;
-                Cover::Guard(HOLD_EACH * many + HOLD_BACKLOGS * self.shared.backlog())
-            }
         }
     }
 
@@ -259,19 +230,12 @@ impl Streams {
         let (cx, Ring { topic, keeper, arrivals }) = (&mut self.shared.cx(host), ring);
         let (topics, heed) = match topic {
             EVERY_TOPIC => (self.topics.kept_by(cx, &keeper), Heed::Armed),
-            _ => (vec![topic], self.topics.on_bell(topic)),
+            _ => (vec![topic], self.topics.heed(topic)),
         };
-        // On a busy topic each answer brings another bell at once, which would tell a reader nothing.
-        let is_reading = heed == Heed::Armed && self.followers.is_reading(cx.now, topic);
         for topic in topics {
-            let bell = (keeper.into(), &arrivals[..]);
-            let awaits_feed = self.followers.lack(topic, bell) && self.topics.on_missing(cx, topic);
-            self.followers.on_bell(cx, topic, bell, awaits_feed);
+            self.followers.on_bell(cx, self.followers.audience(topic), (keeper.into(), &arrivals));
         }
-        match is_reading {
-            true => self.unanswered.push((topic, keeper)),
-            false => cx.out.push(Action::Heed(topic, keeper, heed)),
-        }
+        cx.out.push(Action::Heed(topic, keeper, heed));
     }
 
     /// The directory has changed, or what this keeper has caught up on.
@@ -293,18 +257,10 @@ impl Streams {
     /// room for that guess, its streams move when its link ends.
     pub fn handle_stall(&mut self, host: &mut dyn Host, link: LinkId) {
         let cx = &mut self.shared.cx(host);
-        let may_guess = cx.may_move(link);
-        if may_guess && self.tips.are_wanted() {
+        if cx.may_move(link) {
             cx.host.peer(link).into_iter().for_each(|peer| self.lookout.on_dead(cx, peer));
-        }
-        if cx.out.has_sources(link) {
-            let needs_tips = |topic| self.topics.needs_tips(topic);
-            self.channels.leave_stalled(cx, link, may_guess, needs_tips);
-        }
-        if let Some(peer) = cx.host.peer(link).filter(|_| !cx.is_strained()) {
-            self.feeds.on_break(cx, link, peer);
-            if cx.billing.streams(link) > 0 {
-                self.channels.on_stalled_sinks(cx, link);
+            if cx.out.has_sources(link) {
+                self.channels.leave_stalled(cx, link);
             }
         }
     }
@@ -320,10 +276,9 @@ impl Streams {
     pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, old: &Link) -> u64 {
         let cx = &mut self.shared.cx(host);
         let (has_sinks, may_wait) = (cx.billing.streams(link) > 0, cx.billing.may_wait(link));
-        self.feeds.on_break(cx, link, old.peer);
         let was_fed = self.feeds.on_link_down(link) || has_sinks;
         if has_sinks {
-            self.channels.drop_sinks_of(cx, link, old.peer);
+            self.channels.drop_sinks_of(cx, link);
         }
         // A keeper can be its own read quorum, and must not look live when it is cut off.
         if cx.host.is_isolated() {
@@ -334,7 +289,7 @@ impl Streams {
         }
         self.lookout.on_link_down(link);
         // A busy machine reports no stall before a link ends.
-        if was_fed && self.tips.are_wanted() && !cx.is_strained() {
+        if was_fed && !cx.is_strained() {
             self.lookout.on_dead(cx, old.peer);
         }
         self.tips.on_link_down(cx.now, link);
@@ -365,9 +320,6 @@ impl Streams {
         self.channels.tick(cx);
         self.followers.tick(cx);
         self.topics.tick(cx);
-        for (topic, keeper) in std::mem::take(&mut self.unanswered) {
-            cx.out.push(Action::Heed(topic, keeper, self.topics.on_bell(topic)));
-        }
         cx.billing.tick(cx.host);
         cx.out.release(|link| cx.host.is_spared(link));
         cx.out.tick(cx.now);
@@ -436,19 +388,7 @@ impl Streams {
             News::Passed(topic, reports, parcels) => {
                 self.followers.on_batch(cx, topic, reports, &parcels)
             }
-            News::Broken { topic, is_known } => {
-                if !self.topics.needs_tips(topic) {
-                    self.followers.await_source(cx.now, topic);
-                }
-                self.topics.on_break(cx, (topic, is_known), self.followers.last_message(topic))
-            }
-            News::Failed(topic, reason)
-                if self.topics.on_failure(
-                    cx,
-                    (topic, reason),
-                    self.followers.last_message(topic),
-                ) =>
-            {
+            News::Failed(topic, reason) if self.topics.on_failure(topic) => {
                 self.followers.on_failure(cx, topic, reason)
             }
             News::Failed(..) => {}
@@ -460,16 +400,10 @@ impl Streams {
         match order {
             Order::OpenFeed(topic) => self.open_feed(host, topic, None),
             Order::CloseFeed(topic) => self.close_feed(host, topic),
-            Order::Hurry(topic) => self.channels.hurry(topic),
-            Order::Overhear(topic) => {
-                let supply = self.channels.supply(cx, topic);
-                self.tips.follow(cx, topic, supply.filter(|_| self.topics.needs_tips(topic)))
-            }
             Order::Read { topic, is_new } => {
                 self.followers.read(cx, self.followers.audience(topic), !is_new)
             }
-            Order::Listen(topic) => self.followers.listen(cx, topic),
-            Order::Return(topic, absence) => self.followers.on_return(cx.now, topic, absence),
+            Order::Return(absence) => self.followers.on_return(cx.now, absence),
             Order::Deafen(topic, cause) => {
                 self.followers.deafen(cx, self.followers.audience(topic), cause)
             }
@@ -490,13 +424,7 @@ impl Streams {
             }
             Wish::Hurry(topic) => self.channels.hurry(topic),
             Wish::Doubt(topic) => self.channels.doubt(cx, topic),
-            Wish::Probe(topic) if self.topics.needs_tips(topic) => {
-                self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE)
-            }
-            Wish::Probe(topic) => {
-                self.topics.on_missing(cx, topic);
-                self.channels.probe(cx, topic, channel::RUNG_PAUSE)
-            }
+            Wish::Probe(topic) => self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE),
             Wish::Wake(topic, wake) => self.topics.on_wake(cx, topic, wake),
             Wish::Feed(topic) => self.topics.feed(cx, topic),
             Wish::Absent(absence) => self.topics.on_absence(cx, absence),
@@ -510,7 +438,7 @@ impl Streams {
         let Some(&first) = calls.first() else { return };
         match self.channels.follow(cx, topic, self.followers.position(first)) {
             Ok(Some(start)) => self.on_start(host, start, only),
-            Err(reason) if self.topics.on_failure(cx, (topic, reason), None) => {
+            Err(reason) if self.topics.on_failure(topic) => {
                 calls.into_iter().for_each(|call| self.followers.end(cx, call, reason))
             }
             _ => {}
@@ -528,7 +456,7 @@ impl Streams {
         let last = start.reports.iter().filter_map(|it| Some(it.arrivals.last()?.0)).max();
         self.topics.on_start(cx, start.topic, last.map(|arrived| start.clock - arrived));
         let supply = self.channels.supply(cx, start.topic);
-        self.tips.follow(cx, start.topic, supply.filter(|_| self.topics.needs_tips(start.topic)));
+        self.tips.follow(cx, start.topic, supply);
         let source = supply.map_or(LOCAL, |it| it.source);
         self.followers.on_start(cx, (&start, &parcels), source, only);
     }

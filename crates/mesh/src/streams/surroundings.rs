@@ -100,10 +100,6 @@ impl Host for Surroundings<'_> {
         all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    fn lateness(&self) -> Duration {
-        self.transfer.hidden_queue() * 3 / 2
-    }
-
     fn link_to(&self, peer: &NodeId) -> Option<LinkId> {
         Some(self.net.links.ready_to(peer)?.0)
     }
@@ -117,10 +113,6 @@ impl Host for Surroundings<'_> {
         self.transfer.is_stalled(link)
             || self.transfer.is_swamped(self.now.instant, link)
             || !self.net.links.get(link).is_some_and(is_trusted)
-    }
-
-    fn is_stalled(&self, link: LinkId) -> bool {
-        self.transfer.is_dead(self.now.instant, link)
     }
 
     fn is_cut_off(&self) -> bool {

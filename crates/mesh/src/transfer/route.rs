@@ -103,11 +103,6 @@ impl Transfer {
         self.peers.get(&link).is_some_and(|peer| peer.stalled.is_some())
     }
 
-    /// Whether it has been so for long enough to be [taken for dead](super::Action::Dead).
-    pub fn is_dead(&self, now: base::Instant, link: LinkId) -> bool {
-        self.peers.get(&link).is_some_and(|peer| peer.stalled.is_some() && peer.dead_at <= now)
-    }
-
     /// The relay for keepers that we are not all linked to, and the relays on that path.
     pub(super) fn relay_for(
         &mut self,

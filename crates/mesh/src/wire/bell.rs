@@ -25,8 +25,6 @@ pub struct Watcher {
     pub topic: TopicId,
     /// Its entries in the topic's cell. They only shorten a bell's way.
     pub entries: [ShortId; 2],
-    /// It begins as if it had answered [`Heed::Fed`].
-    pub has_feed: bool,
 }
 
 impl Watcher {
@@ -34,8 +32,7 @@ impl Watcher {
     pub const NO_ENTRY: ShortId = ShortId([0; 8]);
 
     pub fn record(&self, sent_at: Stamp, salt: u32) -> Record {
-        let ([first, second], flags) = (self.entries, [self.has_feed.into()]);
-        let body = [&self.topic.0[8..], &first.0, &second.0, &flags].concat();
+        let body = [&self.topic.0[8..], &self.entries[0].0, &self.entries[1].0].concat();
         Record::clear(self.topic.watchers(), self.listener, sent_at, salt, &body)
     }
 
@@ -45,8 +42,7 @@ impl Watcher {
         let ([end, first, second, ..], _) = record.body().as_chunks() else { return None };
         topic.0[8..].copy_from_slice(end);
         let entries = [ShortId(*first), ShortId(*second)];
-        let has_feed = record.body().get(24).is_some_and(|flags| flags & 1 == 1);
-        (!topic.is_watchers()).then(|| Self { listener: record.origin(), topic, entries, has_feed })
+        (!topic.is_watchers()).then(|| Self { listener: record.origin(), topic, entries })
     }
 }
 
@@ -118,8 +114,6 @@ pub enum Heed {
     Armed,
     /// None, until it watches the topic anew or reads it forwards.
     Stop,
-    /// Until then, bells only where its feed may have failed it.
-    Fed,
 }
 
 /// A bell that has come.
@@ -145,8 +139,7 @@ mod tests {
         let home = TopicId([7; 16]);
         for topic in [home, home.contents(), home.chapter(b"")] {
             let entries = [ShortId([2; 8]), Watcher::NO_ENTRY];
-            let watcher =
-                Watcher { listener: NodeId([3; 32]), topic, entries, has_feed: topic == home };
+            let watcher = Watcher { listener: NodeId([3; 32]), topic, entries };
             let record = Record::parse(watcher.record(Stamp(4), 5).bytes().clone()).unwrap();
             assert_eq!(record.topic().prefix(), topic.prefix());
             assert_eq!(Watcher::of(&record), Some(watcher));

@@ -74,7 +74,6 @@ pub enum Frame {
     },
     /// Asks a witness for a report. While it is `prompt`, it sends the next ones unasked.
     /// Sent to a source, it only shows whether that is still there, and is passed on towards the root.
-    /// There, `prompt` says that a branch has broken off below the sender.
     Poll {
         topic: TopicId,
         stream: u64,
@@ -87,7 +86,7 @@ pub enum Frame {
         prints: Vec<Print>,
     },
     /// The sender feeds enough others, and names a store to ask. A stream that has started goes on
-    /// until then. If it names itself, it is late with everybody.
+    /// until then.
     Crowded {
         topic: TopicId,
         stream: u64,

@@ -93,12 +93,7 @@ impl Net {
         let mut calls = Vec::new();
         for &node in &self.listeners {
             let entries = [Watcher::NO_ENTRY; 2];
-            let watcher = Watcher {
-                listener: self.world.id(node),
-                topic: topic.id(),
-                entries,
-                has_feed: false,
-            };
+            let watcher = Watcher { listener: self.world.id(node), topic: topic.id(), entries };
             let record = watcher.record(self.world.wall(node, self.world.now()), 0);
             calls.push(self.world.command(node, Command::Publish(record)));
         }

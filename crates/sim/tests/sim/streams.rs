@@ -148,7 +148,7 @@ fn a_far_subscriber_leaves_its_relay_out_and_comes_back_to_one_when_its_root_die
 
 /// The reader's links are silent, and it has so many that their beats are 40 s apart.
 #[test]
-pub fn a_quiet_topic_is_hardly_late_when_its_root_dies() {
+fn a_quiet_topic_is_hardly_late_when_its_root_dies() {
     for (seed, reader) in (1..=4).flat_map(|seed| (1..=3).map(move |it| (seed, it))) {
         let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 40, 8) });
         let (writer, reader) = (world.relays()[0], world.relays()[reader]);
@@ -188,7 +188,7 @@ fn a_quiet_reader_that_was_cut_off_for_a_moment_is_called_by_its_source() {
 
 /// Many of these stores keep topics of two cells.
 #[test]
-pub fn in_small_cells_too_every_subscriber_hears_that_a_store_has_died() {
+fn in_small_cells_too_every_subscriber_hears_that_a_store_has_died() {
     for seed in 0..6 {
         let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 24, 4) });
         let (relays, store) = (world.relays(), world.stores()[5]);

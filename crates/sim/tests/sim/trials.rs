@@ -50,7 +50,7 @@ fn every_promise_holds_beside_more_liars() {
 
 /// Runs the seed as it draws its feeds, with feeds to spare, and with none.
 fn assert_clean(seed: u64) {
-    let lean = FeedPolicy { spare: 0, linger: Duration::from_secs(2), watches: true };
+    let lean = FeedPolicy { spare: 0, linger: Duration::from_secs(2) };
     for feeds in [None, Some(FeedPolicy::default()), Some(lean)] {
         let breaches = run_with_feeds(seed, &Options::default(), feeds).breaches;
         assert!(breaches.is_empty(), "{feeds:?}: {breaches:?}");

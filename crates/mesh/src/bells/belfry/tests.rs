@@ -27,23 +27,20 @@ struct Rig {
     clock: Stamp,
     queries: Vec<(u64, Query)>,
     bells: Vec<(NodeId, Bell)>,
-    /// Of the next arrivals, and of the next watchers.
-    cover: Cover,
-    have_feeds: bool,
 }
 
 impl Rig {
     fn new(room: Room) -> Self {
-        let (now, log, queries, bells, cover, have_feeds) = Default::default();
+        let (now, log, queries, bells) = Default::default();
         let belfry = Belfry::with_room(room, Stamp(0), 0);
-        Self { belfry, now, log, clock: Stamp(1 << 40), queries, bells, cover, have_feeds }
+        Self { belfry, now, log, clock: Stamp(1 << 40), queries, bells }
     }
 
     fn store(&mut self, make: impl FnOnce(Stamp) -> Record, came: Came) -> Stamp {
         self.clock.0 += 8;
         let (record, arrived) =
             (make(self.clock), Stamp(self.clock.0 + 6 * u64::from(came == Came::Copied)));
-        self.belfry.on_stored((self.now, self.clock), &record, arrived, self.cover);
+        self.belfry.on_stored((self.now, self.clock), &record, arrived);
         let entry = Entry { topic: record.topic(), key: record.key() };
         self.log.insert(entry, Stored { record, arrived, stored_at: arrived });
         self.drain();
@@ -51,8 +48,7 @@ impl Rig {
     }
 
     fn watch(&mut self, listener: NodeId, topic: TopicId, came: Came) {
-        let watcher =
-            Watcher { listener, topic, entries: [Watcher::NO_ENTRY; 2], has_feed: self.have_feeds };
+        let watcher = Watcher { listener, topic, entries: [Watcher::NO_ENTRY; 2] };
         self.store(|at| watcher.record(at, 0), came);
     }
 
@@ -256,68 +252,4 @@ fn a_silent_listener_is_tried_every_eight_seconds_at_first_and_left_after_a_day(
     }
     assert!(times.windows(2).all(|it| it[1] - it[0] <= (it[0] / 16 + 1).max(8)));
     assert!(times.len() < 240 && times.last() > Some(&(23 * 3600)), "{times:?}");
-}
-
-/// A belfry with two watchers that have feeds, which have brought a first message under this `cover`.
-fn with_feeds(cover: Cover) -> Rig {
-    let mut rig = Rig { cover, have_feeds: true, ..Rig::new(Room::USUAL) };
-    (1..=2).for_each(|number| rig.watch(listener(number), topic(1, 1), Came::Published));
-    rig.pass(LONGEST_HOLD);
-    rig.publish(topic(1, 1));
-    assert_eq!(rig.settle(), []);
-    rig
-}
-
-/// Who is rung within `time`. They answer that they have feeds.
-fn rung_within(rig: &mut Rig, time: Duration) -> Vec<NodeId> {
-    rig.pass(time);
-    let bells = rig.settle();
-    bells.iter().for_each(|(who, bell)| rig.answer(*who, bell, Heed::Fed, NONCE));
-    let mut rung = Vec::from_iter(bells.into_iter().map(|it| it.0));
-    rung.sort();
-    rung
-}
-
-#[test]
-fn a_guard_rings_fed_watchers_once_for_all_that_it_has_held_and_never_later_than_its_limit() {
-    let mut rig = with_feeds(Cover::Guard(10 * LONGEST_HOLD));
-    for _ in 0..2 {
-        (0..9).for_each(|_| _ = rig.publish(topic(1, 1)));
-        assert_eq!(rung_within(&mut rig, LONGEST_HOLD - STEP), []);
-        assert_eq!(rung_within(&mut rig, STEP), [1, 2].map(listener));
-        assert_eq!(rung_within(&mut rig, 2 * LONGEST_HOLD), []);
-    }
-}
-
-#[test]
-fn a_break_rings_just_those_that_it_may_concern_and_only_for_a_message() {
-    let mut rig = with_feeds(Cover::Full);
-    assert_eq!(rung_within(&mut rig, 2 * LONGEST_HOLD), []);
-    for (only, rung) in [(Some(listener(2)), vec![2]), (None, vec![1, 2])] {
-        rig.belfry.unfeed(rig.now, topic(1, 1), only);
-        assert_eq!(rung_within(&mut rig, 2 * BROUGHT), []);
-        rig.publish(topic(1, 1));
-        assert!(rung_within(&mut rig, STEP).into_iter().eq(rung.into_iter().map(listener)));
-        rig.pass(2 * BROUGHT);
-    }
-}
-
-#[test]
-fn a_break_is_remembered_for_watchers_that_are_only_on_the_disk() {
-    let mut rig = Rig { cover: Cover::Full, have_feeds: true, ..Rig::new(Room::USUAL) };
-    (1..=2).for_each(|number| rig.watch(listener(number), topic(1, 1), Came::Published));
-    rig.belfry.unfeed(rig.now, topic(1, 1), Some(listener(1)));
-    rig.publish(topic(1, 1));
-    assert_eq!(rung_within(&mut rig, STEP), [listener(1)]);
-}
-
-#[test]
-fn word_of_breaks_without_end_rings_a_fed_watcher_once_in_three_seconds() {
-    let (mut rig, mut rung) = (with_feeds(Cover::Full), 0);
-    for _ in 0..600 {
-        rig.publish(topic(1, 1));
-        rig.belfry.unfeed(rig.now, topic(1, 1), None);
-        rung += rung_within(&mut rig, STEP).len();
-    }
-    assert!((20..=22).contains(&rung), "{rung} in 30 s");
 }

@@ -15,7 +15,7 @@ use crate::wire::cursor::{Marks, Name};
 use crate::wire::frame::{Batch, Item, Position, Report, Start};
 
 /// A channel with a message this lately goes before the idle ones.
-pub const ACTIVE: Duration = Duration::from_secs(60);
+const ACTIVE: Duration = Duration::from_secs(60);
 /// A newcomer to a topic that is busier than this reads history once.
 const MAX_PASSED: usize = 16 << 10;
 /// Enough for a dozen messages a second.
@@ -33,7 +33,7 @@ pub struct Branch {
     waiting: Vec<Sink>,
     pub is_followed: bool,
     /// How many it has sent to other stores, and whether it will look for more to send.
-    pub sent_on: u32,
+    sent_on: u32,
     pub is_shedding: bool,
     /// The last report of each keeper that has gone down.
     standing: Vec<Report>,
@@ -73,11 +73,6 @@ impl Branch {
 
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
         self.sinks.iter().chain(&self.waiting).map(|sink| sink.link)
-    }
-
-    /// The sink on `link`, if it has started.
-    pub fn sink(&self, link: LinkId) -> Option<&Sink> {
-        self.sinks.iter().find(|sink| sink.link == link)
     }
 
     /// Those that have not been told to go elsewhere.

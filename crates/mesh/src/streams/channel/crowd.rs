@@ -9,7 +9,6 @@ use std::time::Duration;
 use base::{COPIES, NodeId, TopicId};
 
 use super::Channel;
-use super::laggard::LATE;
 use super::search::Agenda;
 use crate::machine::LinkId;
 use crate::streams::host::{Cx, Host};
@@ -34,7 +33,9 @@ pub struct Tree(Vec<NodeId>);
 
 /// The homes and then the spares, in the order in which they are wanted as the root.
 pub fn keepers_in_turn(host: &dyn Host, topic: TopicId) -> Option<Vec<NodeId>> {
-    crate::bells::keepers_in_turn(host.group(topic), topic)
+    let mut keepers = host.group(topic).keepers.to_vec();
+    keepers.get_mut(..COPIES)?.rotate_left(usize::from(topic.0[15]) % COPIES);
+    Some(keepers)
 }
 
 /// The rank that feeds this one. Siblings lie far apart, so a level that is cut short stays even.
@@ -80,11 +81,6 @@ pub fn role_of(host: &dyn Host, topic: TopicId, store: &NodeId) -> Upstream {
 }
 
 impl Channel {
-    /// Whether it may have sent sinks to the last home.
-    pub(super) fn is_shared(&self) -> bool {
-        self.branch.sent_on as usize > SPREADER_SINKS
-    }
-
     pub(super) fn plan_shedding(&mut self, cx: &Cx, agenda: &mut Agenda) {
         if self.branch.staying().count() > HOME_CHILDREN
             && !std::mem::replace(&mut self.branch.is_shedding, true)
@@ -97,9 +93,7 @@ impl Channel {
     pub(super) fn shed(&mut self, cx: &mut Cx) {
         self.branch.is_shedding = false;
         let (host, topic, tree) = (&*cx.host, self.topic, Tree::of(cx.host, self.topic));
-        let is_late = |link| host.slowness(link) >= 2 * (LATE + host.lateness());
-        let is_sound = |link| !host.is_doubtful(link) && !is_late(link);
-        let is_up = |it: &NodeId| host.link_to(it).is_some_and(is_sound);
+        let is_up = |it: &NodeId| host.link_to(it).is_some_and(|link| !host.is_doubtful(link));
         let (homes, children) = (&tree.0[..COPIES.min(tree.0.len())], tree.children(&host.id()));
         let rank = homes.iter().position(|it| *it == host.id());
         // Each of these gets a spreader's fill at a time.
@@ -126,24 +120,13 @@ impl Channel {
     /// The source on `link` has a crowd, and sends us `to` another store. One of the cell's own goes to
     /// its place in the tree instead.
     pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, to: NodeId) {
-        let is_prompt = |store: &NodeId| self.search.laggard != Some(store.into());
-        let place = Tree::of(cx.host, self.topic).above(&cx.host.id()).first().copied();
-        let (place, to) = (place.filter(is_prompt), Some(to).filter(is_prompt));
-        self.search.is_spreader |= place.is_some() && self.may_go();
-        self.go_to(cx, agenda, place.or(to).filter(|&it| Some(it) != cx.host.peer(link)));
-    }
-
-    /// Keeps its source until it has a link to `store`.
-    pub(super) fn go_to(&mut self, cx: &mut Cx, agenda: &mut Agenda, store: Option<NodeId>) {
-        if self.may_go() {
+        if self.root.is_none() && self.search.moves < MOST_MOVES {
+            let place = Tree::of(cx.host, self.topic).above(&cx.host.id()).first().copied();
             self.search.moves += 1;
-            self.shortcut.redirect(store);
+            self.search.is_spreader |= place.is_some();
+            self.shortcut.redirect(place.or(Some(to)).filter(|&it| Some(it) != cx.host.peer(link)));
             self.cut_short(cx, agenda);
         }
-    }
-
-    fn may_go(&self) -> bool {
-        self.root.is_none() && self.search.moves < MOST_MOVES
     }
 }
 

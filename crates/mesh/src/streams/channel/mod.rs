@@ -8,7 +8,6 @@
 mod branch;
 mod choice;
 mod crowd;
-mod laggard;
 mod root;
 mod search;
 mod shortcut;
@@ -19,32 +18,26 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::Branch;
-pub use self::branch::{ACTIVE, Filled};
+pub use self::branch::Filled;
 pub use self::crowd::keepers_in_turn;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::shortcut::Shortcut;
 use self::source::Source;
 use super::billing::Parcel;
-use super::host::{Action, Cx};
+use super::host::Cx;
 use super::sink::Sink;
-use super::unwatched::tips::Supply;
+use super::tips::Supply;
 use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Frame, Item, MAX_RELAYS, Position, Report, Upstream};
 
 /// The weight of one link's items that may wait for earlier ones, which are still on their way.
 const MAX_EARLY: usize = 8 << 20;
-/// The silence after which a channel is [probed](Channels::probe): if tips may have been lost,
-/// and if a message that a tip has named is late.
+/// The silence after which a channel is [probed](Channels::probe): if tips may have been lost or a
+/// sink asks, and if a message that a tip has named is late.
 pub const PROBE_PAUSE: Duration = Duration::from_secs(2);
 pub const SUSPECTS_PAUSE: Duration = Duration::from_secs(8);
-/// The same for one that a bell has named, and if a sink asks.
-pub const RUNG_PAUSE: Duration = Duration::from_millis(500);
-/// A stall within this time of a probe is that probe's answer.
-const PROBE_LIFE: Duration = Duration::from_secs(3);
-/// Word of a break goes up at most once in this time.
-const BREAK_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Channels {
@@ -61,44 +54,13 @@ struct Channel {
     search: Search,
     shortcut: Shortcut,
     branch: Branch,
-    /// When it last tried its source, and last told that of a break.
-    probed: Option<Instant>,
-    broke: Option<Instant>,
-    /// When it last told its sinks that this node is late.
-    lagged: Option<Instant>,
-}
-
-impl Channel {
-    /// Subscribers below it may be without messages and not know: `only` one, or any. The root rings them.
-    fn on_break(&mut self, cx: &mut Cx, only: Option<NodeId>) {
-        if self.root.is_some() {
-            cx.out.push(Action::Break(self.topic, only));
-            self.try_witnesses(cx);
-        } else if let Some(&Source { link, stream, .. }) = self.sources.iter().find(|it| it.started)
-            && only.is_none()
-            && self.broke.is_none_or(|at| cx.now - at >= BREAK_PAUSE)
-        {
-            self.broke = Some(cx.now);
-            cx.out.send(link, Frame::Poll { topic: self.topic, stream, prompt: true });
-        }
-    }
-}
-
-/// Whether a sink has none below it, as a rule. Any store of the cell may be feeding part of a crowd.
-fn is_leaf(cx: &Cx, sink: &Sink, peer: &NodeId) -> bool {
-    !sink.relayed && !cx.host.is_near(peer)
+    probed: Instant,
 }
 
 /// What a channel tells this node's followers. Every report in it is genuine.
 pub enum News {
     Started(Filled),
     Passed(TopicId, Vec<Report>, Vec<Parcel>),
-    /// It has lost its source, and is about to look for another.
-    /// If that was a root, and the link or the root has failed, the break `is_known` to the keepers as well.
-    Broken {
-        topic: TopicId,
-        is_known: bool,
-    },
     Failed(TopicId, Refusal),
 }
 
@@ -182,11 +144,7 @@ impl Channels {
         if !channel.branch.retire(cx, sink.link, sink.stream) {
             return Ok(());
         }
-        let has_moved = sink.after.is_some();
         channel.branch.add(cx, sink)?;
-        if has_moved {
-            channel.try_witnesses(cx);
-        }
         channel.plan_shedding(cx, agenda);
         channel.search.is_spreader |= new && from == Upstream::Spreader;
         if new || channel.search.is_queued() {
@@ -240,10 +198,7 @@ impl Channels {
 
     pub fn on_crowded(&mut self, cx: &mut Cx, link: LinkId, id: (TopicId, u64), to: NodeId) {
         if let Some(channel) = self.channels.get_mut(&id.0).filter(|it| it.has(link, id.1)) {
-            match cx.host.peer(link) == Some(to) {
-                true => channel.leave_laggard(cx, &mut self.agenda, link),
-                false => channel.give_way(cx, &mut self.agenda, link, to),
-            }
+            channel.give_way(cx, &mut self.agenda, link, to);
         }
     }
 
@@ -269,9 +224,9 @@ impl Channels {
         if let Some(channel) = self.channels.get_mut(&topic)
             && channel.root.is_none()
             && channel.search.is_over()
-            && channel.probed.max(channel.branch.last_message).is_none_or(|at| cx.now - at > pause)
+            && cx.now - channel.probed.max(channel.branch.last_message.unwrap_or_default()) > pause
         {
-            channel.probed = Some(cx.now);
+            channel.probed = cx.now;
             let Source { link, stream, .. } = channel.sources[0];
             cx.out.send(link, Frame::Poll { topic, stream, prompt: false });
         }
@@ -286,72 +241,21 @@ impl Channels {
         });
     }
 
-    /// The same for a source that may only be slow. Unless a message is missing, that takes a budget that
-    /// `may_guess`. Quiet channels that would have to wait for another stay with it until its link
-    /// ends, and so do all that bells stand behind.
-    pub fn leave_stalled(
-        &mut self,
-        cx: &mut Cx,
-        link: LinkId,
-        may_guess: bool,
-        needs_tips: impl Fn(TopicId) -> bool,
-    ) {
+    /// The same for a source that may only be slow. Quiet channels that would have to wait for another
+    /// stay with it, until its link ends.
+    pub fn leave_stalled(&mut self, cx: &mut Cx, link: LinkId) {
         let mut turns = 0..self.agenda.quiet_turns(cx);
         self.for_each(cx, |cx, channel, agenda| {
-            let is_probed = channel.probed.is_some_and(|at| cx.now - at < PROBE_LIFE);
-            let is_bare =
-                channel.root.is_some() || !channel.branch.is_followed || needs_tips(channel.topic);
             if channel.source(link).is_some()
-                && (is_probed && !cx.is_strained()
-                    || may_guess
-                        && (channel.is_needed(cx.now) || is_bare && turns.next().is_some()))
+                && (channel.is_needed(cx.now) || turns.next().is_some())
             {
                 channel.lose(cx, agenda, link, Refusal::Unreachable);
             }
         });
     }
 
-    /// The link to `peer` has ended.
-    pub fn drop_sinks_of(&mut self, cx: &mut Cx, link: LinkId, peer: NodeId) {
-        self.for_each(cx, |cx, channel, _| {
-            if let Some(sink) = channel.branch.sink(link) {
-                channel.on_break(cx, is_leaf(cx, sink, &peer).then_some(peer));
-            }
-            channel.branch.retire(cx, link, u64::MAX);
-        });
-    }
-
-    /// The sinks on `link` may be dead, and leave those below them without the messages that have just gone by.
-    pub fn on_stalled_sinks(&mut self, cx: &mut Cx, link: LinkId) {
-        let Some(peer) = cx.host.peer(link) else { return };
-        for channel in self.channels.values_mut() {
-            if channel.branch.last_message.is_some_and(|at| cx.now - at < PROBE_LIFE)
-                && channel.branch.sink(link).is_some_and(|it| !is_leaf(cx, it, &peer))
-            {
-                channel.on_break(cx, None);
-            }
-        }
-    }
-
-    /// A sink tries the way to the root, or tells of a break below it.
-    pub fn on_poll(
-        &mut self,
-        cx: &mut Cx,
-        link: LinkId,
-        (topic, stream): (TopicId, u64),
-        is_break: bool,
-    ) {
-        let Some(channel) = self.channels.get_mut(&topic) else { return };
-        match channel.branch.sink(link).filter(|it| it.stream == stream) {
-            Some(_) if is_break => channel.on_break(cx, None),
-            Some(_) => self.probe(cx, topic, RUNG_PAUSE),
-            None => {}
-        }
-    }
-
-    /// Whether this root has sent so much of a crowd on that the last home may be a root too.
-    pub fn is_shared(&self, topic: TopicId) -> bool {
-        self.channels.get(&topic).is_some_and(|it| it.is_shared())
+    pub fn drop_sinks_of(&mut self, cx: &mut Cx, link: LinkId) {
+        self.for_each(cx, |cx, channel, _| _ = channel.branch.retire(cx, link, u64::MAX));
     }
 
     /// Moves every channel whose topic has other keepers now.
@@ -393,7 +297,6 @@ impl Channels {
             self.channels.values_mut().for_each(|it| it.end_pause(cx.now, &mut self.agenda));
         }
         self.agenda.set_paces(cx);
-        self.agenda.lag.tick(cx);
         self.agenda.shrink();
     }
 
@@ -409,19 +312,9 @@ impl Channels {
             return Err(Refusal::RelayBusy);
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
-            let (sources, root, shortcut, branch, probed, broke, lagged) = Default::default();
+            let (sources, root, shortcut, branch) = Default::default();
             let search = Search::new(now);
-            Box::new(Channel {
-                topic,
-                sources,
-                root,
-                search,
-                shortcut,
-                branch,
-                probed,
-                broke,
-                lagged,
-            })
+            Box::new(Channel { topic, sources, root, search, shortcut, branch, probed: now })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Key, Map, NodeId, Refusal, Stamp};
 
+use super::Channel;
 use super::search::Agenda;
 use super::source::{Source, fit};
-use super::{Channel, PROBE_PAUSE};
 use crate::client::read_quorum;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -255,21 +255,6 @@ impl Channel {
         for source in self.sources.iter().filter(|it| it.started && is_lazy(it)) {
             if std::mem::replace(&mut root.witnesses[&source.link].is_prompt, prompt) != prompt {
                 cx.out.send(source.link, Frame::Poll { topic, stream: source.stream, prompt });
-            }
-        }
-    }
-
-    /// Part of its tree has failed amid messages, so this root may be the one that is cut off.
-    pub(super) fn try_witnesses(&mut self, cx: &mut Cx) {
-        let is_due = self.probed.is_none_or(|at| cx.now - at > PROBE_PAUSE);
-        let Some(root) = self.root.as_mut().filter(|_| is_due && self.branch.is_active(cx.now))
-        else {
-            return;
-        };
-        self.probed = Some(cx.now);
-        for &link in root.witnesses.keys().filter(|it| **it != LOCAL) {
-            if cx.now - cx.host.last_heard(link) > POLL_PAUSE {
-                cx.out.send(link, Frame::Receipts(Vec::new()));
             }
         }
     }

@@ -9,14 +9,12 @@ use membership::View;
 
 use super::branch::Filled;
 use super::choice::Choice;
-use super::laggard::Lag;
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::streams::HELD_UP;
-use crate::streams::host::{Action, Cx};
+use crate::streams::host::Cx;
 use crate::timers::Timers;
-use crate::wire::cursor::Name;
 use crate::wire::frame::Upstream;
 
 /// Channels that may wait for an answer at one time. A lost neighbour can move a million.
@@ -46,7 +44,6 @@ pub struct Agenda {
     pub timers: Timers<TopicId>,
     pub polls: VecDeque<(Instant, TopicId)>,
     pub sheddings: VecDeque<(Instant, TopicId)>,
-    pub lag: Lag,
     /// Channels that wait for the budget: the urgent, and the rest.
     queues: [VecDeque<TopicId>; 2],
     /// How many more quiet ones may ask in the last turn that one took.
@@ -140,8 +137,6 @@ pub struct Search {
     pub is_spreader: bool,
     /// How often it has been sent on since it last lost a source.
     pub moves: u8,
-    /// The last store that it has left for being late. It is not sent back there.
-    pub laggard: Option<Name>,
     /// `None` while it is live.
     outage: Option<Box<Outage>>,
     rebuffed: Option<Instant>,
@@ -161,8 +156,6 @@ struct Outage {
     lacks_room: bool,
     /// A user, a neighbour or a message waits for its end.
     is_urgent: bool,
-    /// It has lost a root, in a way that the keepers notice too.
-    is_known: bool,
     /// When it last took a turn of the urgent ones.
     took_turn: Option<Instant>,
 }
@@ -187,7 +180,6 @@ impl Search {
             reach: 0,
             is_spreader: false,
             moves: 0,
-            laggard: None,
             outage,
             rebuffed: None,
             may_leave,
@@ -247,7 +239,6 @@ impl Outage {
             over_quota: None,
             lacks_room: false,
             is_urgent: false,
-            is_known: false,
             took_turn: None,
         })
     }
@@ -499,8 +490,6 @@ impl Channel {
         let (now, was_live) = (cx.now, self.search.is_over());
         let has_given_up = self.source(link).is_some_and(|it| it.started && it.has_ended)
             && matches!(reason, Refusal::Unreachable | Refusal::Relinking);
-        let is_root = self.source(link).is_some_and(|it| matches!(it.role, Upstream::Root { .. }));
-        let is_known = was_live && is_root && (has_given_up || cx.host.peer(link).is_none());
         // When the group changes, the other sources are ending too, and nobody is at fault.
         let regrouping = self.search.view != cx.host.group(self.topic).view;
         self.drop_sources(cx, agenda, |source| source.link == link || link == LOCAL || regrouping);
@@ -513,7 +502,6 @@ impl Channel {
         let again = |last| now - last < REBUFF_MEMORY;
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
         let outage = self.search.outage(now);
-        outage.is_known = is_known;
         outage.over_quota = outage.over_quota.or(Some(reason).filter(|it| it.is_over_quota()));
         // Its sinks have waited along with that source, and a deep tree must not wait at each level.
         if was_live && has_given_up {
@@ -542,10 +530,7 @@ impl Channel {
     fn try_again(&mut self, cx: &mut Cx, agenda: &mut Agenda, reason: Refusal) {
         let outage = self.search.outage(cx.now);
         outage.tries = outage.tries.saturating_add(1);
-        let Outage { began, tries, over_quota, is_known, .. } = *outage;
-        if tries == 1 && self.root.is_none() && self.branch.is_followed && !reason.is_for_debt() {
-            agenda.news.push_back(News::Broken { topic: self.topic, is_known });
-        }
+        let Outage { began, tries, over_quota, .. } = *outage;
         if tries < QUICK_TRIES {
             return self.seek_again(cx.now, agenda);
         }
@@ -571,10 +556,6 @@ impl Channel {
 
     /// Tells its followers, and ends the sinks that have yet to start, or `all`.
     fn fail(&mut self, cx: &mut Cx, agenda: &mut Agenda, reason: Refusal, all: bool) {
-        // They may only drop their feeds, and count on a bell.
-        if all && self.branch.links().next().is_some() {
-            cx.out.push(Action::Break(self.topic, None));
-        }
         self.branch.end(cx, self.topic, reason, all);
         agenda.news.extend(self.branch.is_followed.then_some(News::Failed(self.topic, reason)));
     }

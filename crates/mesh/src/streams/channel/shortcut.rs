@@ -11,7 +11,7 @@ use super::Channel;
 use super::crowd::role_of;
 use super::search::Agenda;
 use crate::streams::host::{Action, Cx};
-use crate::streams::unwatched::tips::Supply;
+use crate::streams::tips::Supply;
 use crate::wire::frame::Upstream;
 
 /// A channel that is back at a relay so soon stays there until then. The store may be refusing it,

@@ -196,9 +196,6 @@ impl Channel {
         parcels: Vec<Parcel>,
     ) {
         self.branch.pass(cx, self.topic, (&reports, &retired), &parcels);
-        if !parcels.is_empty() {
-            self.admit_lag(cx, agenda);
-        }
         if self.branch.is_followed {
             agenda.news.push_back(News::Passed(self.topic, reports, parcels));
         }

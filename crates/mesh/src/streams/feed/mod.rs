@@ -8,12 +8,11 @@ mod tail;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, Map, NodeId, Record, Refusal, Set, Stamp, TopicId};
+use base::{Instant, Key, Map, Record, Refusal, Set, Stamp, TopicId};
 use membership::View;
 use store::{Answer, Came, Direction, Entry, Had, Query, Scan, StoreError};
 
 use self::tail::{FEWEST, REACH, Stretch, Tail};
-use super::channel::keepers_in_turn;
 use super::host::{Action, Cx};
 use super::sink::Sink;
 use crate::link::LOCAL;
@@ -246,31 +245,6 @@ impl Feeds {
         feed.drop_root(&mut self.taken, link, stream);
         if feed.roots.is_empty() {
             self.feeds.swap_remove(&topic);
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        self.feeds.len()
-    }
-
-    /// The links to the roots that it reports to.
-    pub fn roots(&self, topic: TopicId) -> impl Iterator<Item = LinkId> {
-        self.feeds.get(&topic).into_iter().flat_map(|feed| &feed.roots).map(|root| root.sink.link)
-    }
-
-    /// The root on `link` may be dead, and its subscribers may not know. The spares and one home tell them.
-    pub fn on_break(&self, cx: &mut Cx, link: LinkId, peer: NodeId) {
-        // One that is cut off has lost all its roots, and would ring for them after the heal.
-        if cx.host.is_cut_off() || self.taken.get(&link).is_none_or(|it| *it == 0) {
-            return;
-        }
-        for (&topic, feed) in &self.feeds {
-            let last = || keepers_in_turn(cx.host, topic).map(|keepers| keepers[COPIES - 1]);
-            let tells =
-                |root: &Root| root.eager || [Some(cx.host.id()), Some(peer)].contains(&last());
-            if feed.roots.iter().any(|root| root.sink.link == link && tells(root)) {
-                cx.out.push(Action::Break(topic, None));
-            }
         }
     }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 
-use super::rung::BROKEN;
 use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
@@ -36,10 +35,7 @@ const PAUSE: Duration = Duration::from_secs(4);
 /// An idle source has brought a lone message so long after its tip, unless a packet was lost.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// One that has brought others within this time gets as long, since a read would hold those up.
-pub const FED_PATIENCE: Duration = Duration::from_secs(3);
-/// A feed that has brought a message within this time has so much longer for one that a bell has named.
-const FLOWING: Duration = Duration::from_millis(1200);
-const LATE_FEED: Duration = Duration::from_secs(7);
+const FED_PATIENCE: Duration = Duration::from_secs(3);
 /// Timers that are in no hurry are rounded up to this, so that those of many followers share a wake-up.
 const TOGETHER_US: u64 = 500_000;
 
@@ -66,7 +62,7 @@ pub struct Follower {
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
     /// Where its channel's messages come from.
-    pub source: LinkId,
+    source: LinkId,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
     /// When it last began a check.
@@ -191,10 +187,6 @@ impl Follower {
             self.stage = Stage::Waiting { gap: false };
         }
         // A check may be waiting for the very keeper whose death has moved the channel.
-        let sought = match &self.stage {
-            Stage::Sweeping(sweep) if sweep.cause == Cause::Bell => sweep.sought.clone(),
-            _ => Vec::new(),
-        };
         let was_checking = self.drop_check();
         let begin = || {
             let mut tally = Tally::begin(start, cx.host.rng().u32(..), self.may_repeat);
@@ -220,12 +212,9 @@ impl Follower {
         };
         // The source will not send these, and the keepers that are read now may have yet to get them.
         let (arrived, due) = (Stamp::MAX, cx.now + ARRIVAL_SPREAD);
-        let has_found = !sought.is_empty() && sought.iter().all(|it| tally.has_had(*it));
-        let mut must_read =
-            was_checking && !has_found || self.awaited < Instant::MAX || tally.needs_vetting();
+        let mut must_read = was_checking || self.awaited < Instant::MAX || tally.needs_vetting();
         for &(print, _) in &start.passed {
-            must_read |=
-                self.suspect(Lack { is_certain: true, ..Lack::new(Some(print), arrived, due) });
+            must_read |= self.suspect(Lack { print: Some(print), arrived, due, is_certain: true });
         }
         let gap = gap.or(must_read.then_some((Cause::Move, true)));
         if was_quiet || matches!(self.stage, Stage::Waiting { .. }) {
@@ -268,7 +257,7 @@ impl Follower {
                 self.current_until = cx.now + CURRENT;
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor.marks) {
                     let (arrived, due) = (Stamp::MAX, cx.now);
-                    self.suspect(Lack::new(None, arrived, due));
+                    self.suspect(Lack { print: None, arrived, due, is_certain: false });
                 }
                 return self.give(cx);
             }
@@ -276,7 +265,6 @@ impl Follower {
         }
         if let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) {
             sweep.postpone(cx.host.now(), tally, batch.clone(), queue.is_full());
-            sweep.pass(cx.now, tally);
             if sweep.turn == (Turn::Queued { urgent: false }) {
                 sweep.turn = queue.join(self.call, true);
             }
@@ -308,7 +296,7 @@ impl Follower {
     }
 
     /// Returns whether it does lack that.
-    pub fn suspect(&mut self, lack: Lack) -> bool {
+    fn suspect(&mut self, lack: Lack) -> bool {
         let is_lacking = self.tally.as_ref().is_some_and(|tally| !tally.has_made_up(&lack));
         if is_lacking {
             self.suspicion.get_or_insert_default().add(lack);
@@ -320,14 +308,14 @@ impl Follower {
         let is_fed = self.fed.is_some_and(|at| cx.now - at < FED_PATIENCE);
         let due = cx.now + cx.patience(self.source, if is_fed { FED_PATIENCE } else { PATIENCE });
         for &(arrived, print) in arrivals {
-            self.suspect(Lack::new(Some(print), arrived, due));
+            self.suspect(Lack { print: Some(print), arrived, due, is_certain: false });
         }
         // A full tip may have left messages out, on which the witnesses then have to report.
         if let Some(arrived) = arrivals.iter().map(|it| it.0).min()
             && arrivals.len() == MAX_PRINTS
         {
             let due = due.max(self.fed.unwrap_or(cx.now) + WITNESS_PATIENCE);
-            self.suspect(Lack::new(None, arrived, due));
+            self.suspect(Lack { print: None, arrived, due, is_certain: false });
         }
     }
 
@@ -362,16 +350,15 @@ impl Follower {
         }
         let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
         if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {
-            sweep.turn = queue.join(self.call, sweep.weight > 0 || sweep.is_owed(self.is_quiet));
+            sweep.turn = queue.join(self.call, sweep.weight > 0);
         }
-        self.tally.iter_mut().for_each(|tally| sweep.pass(cx.now, tally));
         if sweep.overdue <= cx.now {
             sweep.overdue = cx.now + HELD_UP;
             if sweep.cause != Cause::Check || sweep.weight > 0 {
                 self.tell_of_delay(cx);
             }
         }
-        self.give(cx)
+        Ok(())
     }
 
     /// Its [`Watch`] is due. Neither strain nor a spent budget may let its cursor outlast the `retention`.
@@ -393,7 +380,7 @@ impl Follower {
         verdict
     }
 
-    pub fn is_live(&self) -> bool {
+    fn is_live(&self) -> bool {
         matches!(self.stage, Stage::Live) && self.outage.is_none()
     }
 
@@ -409,16 +396,7 @@ impl Follower {
         if lacks.is_empty() {
             return false;
         }
-        let rung = lacks.iter().filter_map(|lack| lack.rung).min();
-        let mut may_read = || match rung {
-            // A feed that goes on is most likely only late, and so are the keepers that a crowd would read.
-            Some(at) if self.fed.is_some_and(|it| cx.now - it < FLOWING) => {
-                cx.now >= at + LATE_FEED
-            }
-            Some(at) => cx.now >= at,
-            None => cx.may_check(self.source),
-        };
-        if !is_live || !is_certain && !may_read() {
+        if !is_live || !is_certain && !cx.may_check(self.source) {
             suspicion.put_off(cx.now);
             return true;
         }
@@ -427,10 +405,6 @@ impl Follower {
         if let (Stage::Sweeping(sweep), false) = (&mut self.stage, is_certain) {
             sweep.sought =
                 lacks.iter().map(|it| it.print).collect::<Option<_>>().unwrap_or_default();
-            if rung.is_some() {
-                (sweep.cause, sweep.overdue) = (Cause::Bell, cx.now + BROKEN);
-            }
-            cx.host.debt().into_iter().for_each(|debt| sweep.on_refusal(debt));
         }
         true
     }
@@ -481,9 +455,7 @@ impl Follower {
             self.watch.is_unsure && page.complete
                 || !page.messages.iter().any(|message| tally.is_unsure(message))
         };
-        if page
-            .as_ref()
-            .map_or(sweep.failures > 0 && cause == Cause::Check, |(page, _)| !is_clear(page))
+        if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
             && let Some(cursor) = sweep.before.take()
         {
             tally.cursor = cursor;
@@ -498,7 +470,6 @@ impl Follower {
             }
             Err(reason) => {
                 sweep.on_failure(cx.now, reason);
-                sweep.was_shed = cx.budgets.sweeps.is_wary() && !cx.host.is_cut_off();
                 if sweep.failures > 2 || reason.is_over_quota() {
                     self.tell(cx, Some(reason));
                 }
@@ -506,7 +477,7 @@ impl Follower {
             }
         };
         let mut unheard = page.messages.iter().filter(|it| !tally.given.has(it.key));
-        if matches!(cause, Cause::Skip | Cause::Check | Cause::Bell)
+        if matches!(cause, Cause::Skip | Cause::Check)
             && !self.is_quiet
             && let Some(print) = unheard.next().map(|it| Print::of(it.key))
             && !sweep.holds(print)
@@ -514,13 +485,12 @@ impl Follower {
             self.watch.await_message(cx.now + cx.patience(self.source, GRACE), print);
         }
         let has_news = page.messages.iter().any(|it| !tally.given.has(it.key));
-        self.suspicion.iter_mut().filter(|_| has_news).for_each(|it| it.on_proof());
         let is_hampered = sweep.headway.is_hampered(cx.now, &page);
         if page.more && sweep.headway.is_stuck(page.newer.front().0, has_news) {
             sweep.on_failure(cx.now, Refusal::Overloaded);
             self.tell(cx, Some(Refusal::Overloaded));
         } else if !is_last {
-            sweep.turn = queue.go_on(self.call);
+            sweep.turn = queue.join(self.call, true);
         }
         if is_hampered {
             self.tell_of_delay(cx);

@@ -38,8 +38,6 @@ const MAX_AWAITED_SWEEPS: usize = 1024;
 const LARGE_SWEEP: usize = 32;
 /// Under strain they would add to the queues that make them slow. One that is large goes on.
 const STRAINED_SWEEPS: Rate = Rate::new(1.0, 4.0);
-/// One that has had a page lets so many others go before its next.
-const TURNS_BETWEEN: usize = 2;
 /// The weight of the live messages that all sweeps together hold back.
 const MAX_ALL_HELD: usize = 64 << 20;
 
@@ -100,12 +98,6 @@ impl Queue {
     fn join(&mut self, call: Call, urgent: bool) -> Turn {
         self.waiting[usize::from(!urgent)].push_back(call);
         Turn::Queued { urgent }
-    }
-
-    /// One that has just had a page goes on before those that may find nothing.
-    fn go_on(&mut self, call: Call) -> Turn {
-        self.waiting[0].insert(self.waiting[0].len().min(TURNS_BETWEEN), call);
-        Turn::Queued { urgent: true }
     }
 
     /// A message waits for the follower's sweep.
@@ -315,12 +307,10 @@ impl Followers {
         let mut queues = std::iter::once(&mut self.queue.awaited).chain(&mut self.queue.waiting);
         let Some(waiting) = queues.find(|it| !it.is_empty()) else { return false };
         let is_due = self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0;
-        let room = match () {
+        let room = match cx.is_strained() {
             _ if is_awaited => MAX_AWAITED_SWEEPS,
-            // Nearly every read then fails, and ends links.
-            _ if cx.host.is_cut_off() => is_due.into(),
-            _ if cx.is_strained() => LARGE_SWEEP * usize::from(is_due),
-            _ => MAX_SWEEPS,
+            true => LARGE_SWEEP * usize::from(is_due),
+            false => MAX_SWEEPS,
         };
         let has_room = self.reading.values().sum::<usize>() < room;
         let has_turn = has_room && (!is_quiet || cx.budgets.sweeps.has_turn(waiting.len()));
@@ -336,8 +326,7 @@ impl Followers {
                 (&mut follower.stage, &mut follower.tally)
             && matches!(sweep.turn, Turn::Queued { .. })
         {
-            // Only a failure for load is a reason to wait, and not one of the cut that came before the crowd.
-            let is_retry = sweep.was_shed && !sweep.large && !is_awaited;
+            let is_retry = sweep.failures > 0 && !sweep.large && !is_awaited;
             if is_retry && !is_quiet && cx.budgets.sweeps.is_wary() {
                 self.queue.waiting[1].push_front(call);
                 return true;
@@ -420,8 +409,6 @@ impl Followers {
         self.notice_absence(cx);
         // Only a read tells it, and it may be ever so short.
         if self.retention.is_none()
-            && self.reading.is_empty()
-            && self.queue.waiting.iter().all(VecDeque::is_empty)
             && let Some(at) = self.all.values().position(|it| it.has_paused(cx.now))
         {
             self.outrun(cx.now, Duration::ZERO, at..at + 1);
@@ -441,18 +428,15 @@ impl Followers {
         let absence = (now.instant - last.instant).max(now.wall - last.wall);
         if absence > LONG_ABSENCE {
             self.wishes.push_back(Wish::Absent(absence));
-            for follower in self.all.values_mut().filter(|it| !it.is_quiet) {
-                follower.sweep(cx.now, &mut self.queue, Cause::Absence, false);
-                follower.set_timer(&mut self.timers);
-            }
+            self.on_return(cx.now, absence);
         }
     }
 
-    /// The topic's feed has not been heard, or tried, for so long.
-    pub fn on_return(&mut self, now: Instant, topic: TopicId, absence: Duration) {
-        for call in self.audience(topic).into_iter().filter(|_| absence > LONG_ABSENCE) {
-            self.all[&call].sweep(now, &mut self.queue, Cause::Absence, false);
-            self.all[&call].set_timer(&mut self.timers);
+    /// No feed has been heard, or tried, for so long.
+    pub fn on_return(&mut self, now: Instant, absence: Duration) {
+        for follower in self.all.values_mut().filter(|it| !it.is_quiet && absence > LONG_ABSENCE) {
+            follower.sweep(now, &mut self.queue, Cause::Absence, false);
+            follower.set_timer(&mut self.timers);
         }
     }
 

@@ -2,35 +2,22 @@
 
 use std::time::Duration;
 
-use base::{Instant, Refusal, Stamp, TopicId};
+use base::{Refusal, Stamp};
 
-use super::follower::{FED_PATIENCE, Follower, Outcome, Stage};
-use super::suspicion::{Lack, Suspicion};
+use super::follower::{Follower, Outcome, Stage};
 use super::sweep::{Cause, Turn};
-use super::tally::{SETTLED, Tally};
-use super::watch::WITNESS_PATIENCE;
+use super::tally::Tally;
 use super::{Followers, Queue, Wish};
 use crate::api::{CURRENT, Call, Page};
 use crate::client::Answer;
-use crate::streams::channel::ACTIVE;
 use crate::streams::host::Cx;
 use crate::streams::quiet::Wake;
-use crate::streams::replay;
 use crate::wire::bell::MAX_NAMED;
 use crate::wire::cursor::Name;
 use crate::wire::frame::Print;
 
 /// A sweep remembers so many arrivals that are rung while it reads. With more it reads again.
 const MAX_OWED: usize = 16;
-/// A feed has so long to bring a message that a bell has named.
-const PATIENCE: Duration = Duration::from_millis(300);
-/// The same for one that has yet to start.
-const START: Duration = Duration::from_millis(600);
-/// One that has lately brought others is first tried for so long, since its next source can fill a crowd's gap.
-const TRIAL: Duration = Duration::from_secs(1);
-
-/// One whose feed has failed it has waited already, and says so if a read takes this long.
-pub const BROKEN: Duration = Duration::from_secs(2);
 
 /// What bells have told of since a read began.
 #[derive(Default)]
@@ -73,60 +60,12 @@ impl Followers {
         }
     }
 
-    /// Whether the topic's followers are reading, and have only just had a message.
-    pub fn is_reading(&self, now: Instant, topic: TopicId) -> bool {
-        let is_behind = |it: &Follower| {
-            matches!(it.stage, Stage::Sweeping(_)) && it.fed.is_some_and(|at| now - at < TRIAL)
-        };
-        self.audiences.get(&topic).is_some_and(|all| all.iter().all(|it| is_behind(&self.all[it])))
-    }
-
-    /// Their feed has gone. Those that have no reason to think that they lack anything wait for a bell.
-    pub fn listen(&mut self, cx: &mut Cx, topic: TopicId) {
-        let is_content = |call: &Call| self.all[call].is_content();
-        let (content, others): (Vec<_>, _) = self.audience(topic).into_iter().partition(is_content);
-        content.into_iter().for_each(|call| self.all[&call].is_quiet = true);
-        self.read(cx, others, true);
-    }
-
-    /// Whether a bell may be for a message that one of the topic's followers has not had.
-    pub fn lack(&self, topic: TopicId, (keeper, arrivals): (Name, &[(Stamp, Print)])) -> bool {
-        let lacks = |tally: &Tally| {
-            arrivals.is_empty()
-                || arrivals.iter().any(|it| !tally.has_read((keeper, it.0, Some(it.1))))
-        };
-        let mut audience = self.audiences.get(&topic).into_iter().flatten();
-        audience.any(|call| self.all[call].tally.as_ref().is_some_and(lacks))
-    }
-
-    /// If the topic `awaits_feed`, that gets a moment to bring the message.
-    pub fn on_bell(
-        &mut self,
-        cx: &mut Cx,
-        topic: TopicId,
-        bell: (Name, &[(Stamp, Print)]),
-        awaits_feed: bool,
-    ) {
-        for call in self.audience(topic) {
+    pub fn on_bell(&mut self, cx: &mut Cx, calls: Vec<Call>, bell: (Name, &[(Stamp, Print)])) {
+        for call in calls {
             self.update(cx, call, |cx, follower, queue| {
-                match !follower.is_quiet || awaits_feed && follower.is_live() {
-                    true => follower.on_bell_beside_feed(cx, bell),
-                    false => follower.on_bell(cx, queue, bell),
-                }
+                follower.on_bell(cx, queue, bell);
                 Ok(())
             });
-            // Its source may be dead, which takes longer to find out than the feed may take.
-            let is_missing = |it: &Suspicion| it.due() - cx.now < FED_PATIENCE;
-            let follower =
-                self.all.get(&call).filter(|it| it.suspicion.as_deref().is_some_and(is_missing));
-            self.wishes.extend(follower.map(|it| Wish::Probe(it.topic.id())));
-        }
-    }
-
-    /// Their feed has just broken, and its next source may bring what they lack.
-    pub fn await_source(&mut self, now: Instant, topic: TopicId) {
-        for call in self.audience(topic) {
-            self.all[&call].suspicion.iter_mut().for_each(|it| it.put_off(now));
         }
     }
 
@@ -191,7 +130,6 @@ impl Followers {
 
 impl Follower {
     fn read(&mut self, cx: &mut Cx, queue: &mut Queue, must_scan: bool) {
-        let was_flowing = !self.is_quiet && self.fed.is_some_and(|at| cx.now - at < ACTIVE);
         (self.is_quiet, self.suspicion) = (true, None);
         let was_cut_off = self.outage.take().is_some();
         match (&mut self.stage, &self.tally) {
@@ -212,16 +150,9 @@ impl Follower {
                 );
             }
         }
-        if let (Stage::Sweeping(sweep), true) = (&mut self.stage, was_flowing) {
-            sweep.overdue = sweep.overdue.min(cx.now + BROKEN);
-        }
         if !self.is_answered {
             queue.awaited.push_back(self.call);
         }
-    }
-
-    fn is_content(&self) -> bool {
-        self.is_live() && self.suspicion.as_ref().is_none_or(|it| it.due() == Instant::MAX)
     }
 
     /// Starts just after the latest `page`.
@@ -237,23 +168,6 @@ impl Follower {
         Ok(())
     }
 
-    fn on_bell_beside_feed(&mut self, cx: &Cx, (keeper, arrivals): (Name, &[(Stamp, Print)])) {
-        let Some(tally) = &self.tally else { return };
-        let patience = if self.is_quiet { START } else { PATIENCE };
-        let due = cx.now + patience + 4 * cx.budgets.backlog.max(cx.host.slowness(self.source));
-        let is_flowing = !self.is_quiet && self.fed.is_some_and(|at| cx.now - at < replay::LIFE);
-        let rung = Some(if is_flowing { due + TRIAL } else { due });
-        let unread = arrivals.iter().filter(|it| !tally.has_read((keeper, it.0, Some(it.1))));
-        let mut lacks: Vec<_> = unread.map(|it| Lack::new(Some(it.1), it.0, due)).collect();
-        lacks.extend(arrivals.is_empty().then(|| Lack::new(None, Stamp::MAX, due)));
-        // The witnesses have to report on what a full bell leaves out.
-        if arrivals.len() == MAX_NAMED {
-            let due = due.max(self.fed.unwrap_or(cx.now) + WITNESS_PATIENCE);
-            lacks.push(Lack::new(None, arrivals[0].0 - SETTLED, due));
-        }
-        lacks.into_iter().for_each(|lack| _ = self.suspect(Lack { rung, ..lack }));
-    }
-
     fn on_bell(
         &mut self,
         cx: &Cx,
@@ -261,6 +175,7 @@ impl Follower {
         (keeper, arrivals): (Name, &[(Stamp, Print)]),
     ) {
         match (&mut self.stage, &self.tally) {
+            _ if !self.is_quiet => {}
             (Stage::Opening { is_rung, ticket }, _) => *is_rung |= ticket.is_some(),
             (Stage::Live, Some(tally)) => {
                 let mut owed = Owed::default();

@@ -20,14 +20,6 @@ pub struct Lack {
     pub due: Instant,
     /// The source has said that it will not send it.
     pub is_certain: bool,
-    /// A bell has told of it, and will not again. Until then, the source is only tried for it.
-    pub rung: Option<Instant>,
-}
-
-impl Lack {
-    pub fn new(print: Option<Print>, arrived: Stamp, due: Instant) -> Self {
-        Self { print, arrived, due, is_certain: false, rung: None }
-    }
 }
 
 #[derive(Default)]
@@ -51,13 +43,7 @@ impl Suspicion {
                     Some(_) => lack.due + WITNESS_PATIENCE,
                     None => last.due,
                 };
-                *last = Lack {
-                    print: None,
-                    arrived: last.arrived.max(lack.arrived),
-                    due,
-                    rung: last.rung.or(lack.rung),
-                    ..lack
-                };
+                *last = Lack { print: None, arrived: last.arrived.max(lack.arrived), due, ..lack };
             }
             None => self.lacks.push(lack),
         }
@@ -77,11 +63,6 @@ impl Suspicion {
     /// The follower cannot read now.
     pub fn put_off(&mut self, now: Instant) {
         self.lacks.iter_mut().for_each(|it| it.due = it.due.max(now + SHORTEST_PAUSE));
-    }
-
-    /// A read has found a message, so it was not in vain.
-    pub fn on_proof(&mut self) {
-        (self.pause, self.paused_until) = Default::default();
     }
 
     /// It reads now, which also does for all that a keeper has named by its print.
@@ -107,7 +88,7 @@ mod tests {
             let (mut suspicion, mut reads) = (Suspicion::default(), 0);
             for now in (0..6000).map(|tenth| Instant(tenth * 100_000)) {
                 let due = now + SHORTEST_PAUSE / 2;
-                suspicion.add(Lack::new(print, Stamp::MAX, due));
+                suspicion.add(Lack { print, arrived: Stamp::MAX, due, is_certain: false });
                 if !suspicion.overdue(now, |_| false).is_empty() {
                     suspicion.on_read(now);
                     reads += 1;

@@ -17,8 +17,6 @@ const MAX_HELD: usize = 16 << 20;
 const THROTTLED_PAGE: usize = 50;
 /// A quiet topic has little to read, and a node may read a thousand at once, on its credit.
 const QUIET_PAGE: usize = 16;
-/// A check holds live messages back for this long. Nothing is known to be missing before them.
-const CHECK_HOLD: Duration = Duration::from_millis(300);
 /// The pause after a read in vain doubles within these bounds.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
 
@@ -67,8 +65,6 @@ pub struct Sweep {
     pub cause: Cause,
     pub turn: Turn,
     pub failures: u8,
-    /// Its last read has failed while the network was crowded.
-    pub was_shed: bool,
     pause: Backoff,
     pub headway: Headway,
     /// When it is held up, unless it has had a page by then.
@@ -89,9 +85,6 @@ pub struct Sweep {
     cut: Option<Cut>,
     held: Vec<Opened>,
     pub weight: usize,
-    /// When a check stops holding messages back, and how many of those batches it has given since.
-    lenient: Instant,
-    passed: usize,
     /// Messages went out of turn before it had a cut, so it will read some of them again.
     overlaps: bool,
 }
@@ -99,37 +92,11 @@ pub struct Sweep {
 impl Sweep {
     pub fn new(now: Instant, cause: Cause, cursor: Option<&Cursor>) -> Box<Self> {
         let before = cursor.filter(|_| cause == Cause::Check).cloned();
-        let (overdue, lenient) = (now + HELD_UP, now + CHECK_HOLD);
-        Box::new(Self { cause, before, overdue, lenient, is_stale: true, ..Self::default() })
+        Box::new(Self { cause, before, overdue: now + HELD_UP, is_stale: true, ..Self::default() })
     }
 
     pub fn due(&self) -> Instant {
-        let due = if self.may_pass() { self.lenient.min(self.overdue) } else { self.overdue };
-        if let Turn::Failed(until) = self.turn { until.min(due) } else { due }
-    }
-
-    fn may_pass(&self) -> bool {
-        self.cause == Cause::Check && self.sought.is_empty() && self.passed < self.held.len()
-    }
-
-    /// Gives what a slow check holds, so that one slow keeper does not hold up a sound feed.
-    pub fn pass(&mut self, now: Instant, tally: &mut Tally) {
-        if !self.may_pass() || now < self.lenient {
-            return;
-        }
-        for Opened { reports, messages } in &mut self.held[self.passed..] {
-            for &(arrived, print) in reports.iter().flat_map(|report| &report.arrivals) {
-                let message =
-                    messages.get_mut(&print).and_then(|it| it.take_if(|it| !tally.has(it.key)));
-                message.iter().for_each(|message| tally.give_out_of_turn(now, message, arrived));
-            }
-        }
-        self.passed = self.held.len();
-    }
-
-    /// Whether no feed will bring what it reads for, so that it must wait for no pace.
-    pub fn is_owed(&self, is_quiet: bool) -> bool {
-        self.cause == Cause::Bell || is_quiet && self.cause != Cause::Check
+        if let Turn::Failed(until) = self.turn { until.min(self.overdue) } else { self.overdue }
     }
 
     pub fn holds(&self, print: Print) -> bool {
@@ -183,18 +150,15 @@ impl Sweep {
         let has_failed = self.failures % 2 == 1 || cursor.lap.is_some() && self.failures > 0;
         match self.cut {
             Some(cut) if self.failures == 0 => Way::Wide(cut),
-            // After a bell, the root may be dead.
-            _ if has_failed || !is_checked || self.is_throttled || self.cause == Cause::Bell => {
-                Way::Any {
-                    limit: match self.large {
-                        true => MAX_WIDE_PAGE,
-                        false if is_quiet || self.cause == Cause::Bell => QUIET_PAGE,
-                        false if self.is_throttled => THROTTLED_PAGE,
-                        false => MAX_PAGE,
-                    },
-                    max_bytes: usize::MAX,
-                }
-            }
+            _ if has_failed || !is_checked || self.is_throttled => Way::Any {
+                limit: match self.large {
+                    true => MAX_WIDE_PAGE,
+                    false if is_quiet => QUIET_PAGE,
+                    false if self.is_throttled => THROTTLED_PAGE,
+                    false => MAX_PAGE,
+                },
+                max_bytes: usize::MAX,
+            },
             _ => {
                 // One without a mark is read from 13 s back, which is much of a busy topic.
                 let marked = keepers.among(&cursor.marks);
@@ -211,7 +175,7 @@ impl Sweep {
         let large = more && !self.is_throttled;
         (self.cut, self.large) = (cut.filter(|_| late_enough && large), large);
         self.failures = if more { self.failures % 2 } else { 0 };
-        (self.overdue, self.was_shed) = (now.instant + HELD_UP, false);
+        self.overdue = now.instant + HELD_UP;
         // What went out of turn must be remembered until then, however much follows.
         if self.cut.is_some() && std::mem::take(&mut self.overlaps) {
             let given = &mut tally.given;
@@ -237,7 +201,7 @@ impl Sweep {
         self.weight += size_of::<Opened>() + 16 * listed;
         self.held.push(batch);
         if self.weight > MAX_HELD || is_full {
-            (self.held, self.weight, self.passed) = (Vec::new(), 0, 0);
+            (self.held, self.weight) = (Vec::new(), 0);
             self.restart(Cause::Move);
         } else if self.weight > MAX_HELD / 2 && tally.given.split_at().is_none() {
             self.overlaps = self.cut.is_none();

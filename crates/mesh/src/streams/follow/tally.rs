@@ -23,7 +23,7 @@ use crate::wire::frame::{Position, Print, Report, Start};
 /// A busy topic's witnesses have reported within this time.
 const MOMENT: Duration = Duration::from_secs(6);
 /// Marks that cover this much more than a message's arrival at one keeper cover those at the others.
-pub const SETTLED: Duration = Duration::from_secs(13);
+const SETTLED: Duration = Duration::from_secs(13);
 
 /// Of a message that went by before a stream began, a publish that arrives this long after that counts as a
 /// retry. The stream is not told how much earlier the first try came.
@@ -212,10 +212,6 @@ impl Tally {
     /// Whether it remembers that the user has had a message, or came after it.
     pub fn has(&self, key: Key) -> bool {
         self.given.has(key) || self.had.has(Print::of(key))
-    }
-
-    pub fn has_had(&self, print: Print) -> bool {
-        self.had.has(print)
     }
 
     /// What it knows of a message that a keeper says was last `published` then.

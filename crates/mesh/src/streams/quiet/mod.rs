@@ -4,7 +4,6 @@
 //! bell rings, whatever fails, and then one read. A feed is opened for a topic that is rung again soon, or
 //! that cannot be watched, and is closed once its messages have stopped.
 
-mod cache;
 mod orphans;
 mod vigil;
 mod watchers;
@@ -14,7 +13,6 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now, Refusal, TopicId};
 
-use self::cache::{Backers, Backing};
 use self::orphans::Orphans;
 use self::vigil::Vigil;
 use self::watchers::Watchers;
@@ -58,12 +56,8 @@ pub struct Topics {
     /// Those that wait to place one.
     queue: VecDeque<TopicId>,
     pauses: Timers<TopicId>,
-    backers: Backers,
-    /// Those that have had a feed beside a watcher, by when that must be renewed.
-    renewals: BTreeSet<(Instant, TopicId)>,
-    placing: Map<TopicId, Placing>,
-    /// Those whose feed has broken, and until when it may start again.
-    mending: Map<TopicId, Instant>,
+    /// Those that are doing so, and until when their followers wait for that.
+    placing: Map<TopicId, Instant>,
     vigil: Vigil,
     orphans: Orphans,
     /// Since when this node has been. Its feeds' links are then not tried, so none of them counts as live.
@@ -71,20 +65,8 @@ pub struct Topics {
     pub orders: VecDeque<Order>,
 }
 
-struct Placing {
-    has_feed: bool,
-    /// Until when its followers wait for it, if they still do.
-    patience: Option<Instant>,
-}
-
 struct Followed {
     state: State,
-    backing: Backing,
-    /// Its last watcher was, so the next has its time.
-    is_refused: bool,
-    /// Its feed has failed, and none has started since.
-    is_broken: bool,
-    next_feed: Instant,
     /// A message that comes before then adds to its `heat`.
     warm_until: Instant,
     heat: u8,
@@ -95,7 +77,7 @@ struct Followed {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    /// Its messages come through its channel.
+    /// It depends on its channel, and needs no bell.
     Fed { review: Instant },
     /// It waits for a watcher, and its followers then read.
     Watching { has_feed: bool },
@@ -115,19 +97,14 @@ struct Deafness {
 pub enum Order {
     OpenFeed(TopicId),
     CloseFeed(TopicId),
-    Hurry(TopicId),
-    /// Whether it [needs tips](Topics::needs_tips) has changed.
-    Overhear(TopicId),
     /// They depend on bells from now on, and read what came before. Unless the watcher `is_new`, only
     /// a forward read makes sure that it rings.
     Read {
         topic: TopicId,
         is_new: bool,
     },
-    /// The same, where the keepers will ring for whatever the feed has not brought.
-    Listen(TopicId),
-    /// This node has been cut off for so long, and no bell will tell what the feed has missed.
-    Return(TopicId, Duration),
+    /// This node has been cut off for so long, and is no longer.
+    Return(Duration),
     /// They are held up for this reason, or no longer.
     Deafen(TopicId, Option<Refusal>),
 }
@@ -151,12 +128,6 @@ pub struct Wake {
     pub is_behind: bool,
 }
 
-impl Followed {
-    fn has_feed(&self) -> bool {
-        matches!(self.state, State::Fed { .. } | State::Watching { has_feed: true })
-    }
-}
-
 impl Topics {
     pub fn new(now: Now, policy: FeedPolicy, saved: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
         let term = bells::renewal(RETENTION);
@@ -170,22 +141,10 @@ impl Topics {
     pub fn follow(&mut self, cx: &Cx, topic: TopicId) -> Entrance {
         if !self.all.contains_key(&topic) {
             let (state, warm_until) = (State::Watching { has_feed: false }, cx.now);
-            let (heat, failures, deafness, is_refused, is_broken, next_feed) = Default::default();
-            let backing = if self.can_ring(cx, topic) { Backing::Awaited } else { Backing::Tips };
-            let followed = Followed {
-                state,
-                backing,
-                is_refused,
-                is_broken,
-                next_feed,
-                warm_until,
-                heat,
-                failures,
-                deafness,
-            };
-            self.all.insert(topic, followed);
+            let (heat, failures, deafness) = Default::default();
+            self.all.insert(topic, Followed { state, warm_until, heat, failures, deafness });
             match self.watchers.renewal(cx.now, topic) {
-                _ if self.has_spare_feeds() || backing == Backing::Tips => {
+                _ if self.has_spare_feeds() || !cx.host.can_ring(topic) => {
                     self.enter(topic, State::Fed { review: cx.now })
                 }
                 Some(renewal) => self.enter(topic, State::Quiet { renewal, is_waking: false }),
@@ -197,9 +156,7 @@ impl Topics {
         match state {
             State::Fed { .. } | State::Watching { has_feed: true } => Entrance::Feed,
             State::Quiet { .. } => Entrance::Read,
-            State::Watching { .. }
-                if self.placing.get(&topic).is_some_and(|it| it.patience.is_none()) =>
-            {
+            State::Watching { .. } if self.placing.get(&topic) == Some(&Instant::MAX) => {
                 Entrance::Read
             }
             State::Watching { .. } => Entrance::Wait,
@@ -210,32 +167,18 @@ impl Topics {
     pub fn unfollow(&mut self, topic: TopicId) {
         self.enter(topic, State::Watching { has_feed: false });
         self.all.swap_remove(&topic);
-        self.watchers.end(topic).inspect(|&at| _ = self.renewals.remove(&(at, topic)));
     }
 
-    /// The watched topics that `keeper` keeps.
+    /// The topics without a feed that `keeper` keeps.
     pub fn kept_by(&self, cx: &Cx, keeper: &NodeId) -> Vec<TopicId> {
         let is_kept = |topic: &TopicId| cx.host.group(*topic).keepers.contains(keeper);
-        self.all.keys().copied().filter(|it| self.heed(*it) != Heed::Stop && is_kept(it)).collect()
+        self.all.keys().copied().filter(|it| self.heed(*it) == Heed::Armed && is_kept(it)).collect()
     }
 
-    /// Returns the answer.
-    pub fn on_bell(&mut self, topic: TopicId) -> Heed {
-        let heed = self.heed(topic);
-        if heed == Heed::Stop {
-            self.watchers.set_stopped(topic, true);
-        }
-        heed
-    }
-
-    fn heed(&self, topic: TopicId) -> Heed {
-        match self.all.get(&topic).map(|it| (it.state, it.backing)) {
-            Some((State::Fed { .. }, Backing::Tips)) if !self.placing.contains_key(&topic) => {
-                Heed::Stop
-            }
-            Some((State::Fed { .. }, _)) => Heed::Fed,
-            Some((State::Watching { .. } | State::Quiet { .. }, _)) => Heed::Armed,
-            None => Heed::Stop,
+    pub fn heed(&self, topic: TopicId) -> Heed {
+        match self.all.get(&topic).map(|it| it.state) {
+            None | Some(State::Fed { .. }) => Heed::Stop,
+            Some(State::Watching { .. } | State::Quiet { .. }) => Heed::Armed,
         }
     }
 
@@ -250,9 +193,7 @@ impl Topics {
         }
         let wants_feed = wake.is_behind || added > 0 && (heat >= FEED_HEAT || has_spare_feeds);
         match followed.state {
-            State::Quiet { renewal, is_waking: false }
-                if wants_feed && cx.now >= followed.next_feed =>
-            {
+            State::Quiet { renewal, is_waking: false } if wants_feed => {
                 followed.heat = 0;
                 self.enter(topic, State::Quiet { renewal, is_waking: true });
                 self.orders.push_back(Order::OpenFeed(topic));
@@ -267,36 +208,31 @@ impl Topics {
     /// Bells will not do for it, so it has a feed for a while.
     pub fn feed(&mut self, cx: &Cx, topic: TopicId) {
         let Some(followed) = self.all.get(&topic) else { return };
-        if !followed.has_feed() {
+        if !matches!(followed.state, State::Fed { .. } | State::Watching { has_feed: true }) {
             self.orders.push_back(Order::OpenFeed(topic));
-            self.back(
-                topic,
-                if self.can_ring(cx, topic) { Backing::Awaited } else { Backing::Tips },
-            );
         }
         self.enter(topic, State::Fed { review: cx.now + self.policy.linger.max(RETRY) });
-    }
-
-    fn can_ring(&self, cx: &Cx, topic: TopicId) -> bool {
-        self.policy.watches && cx.host.can_ring(topic)
     }
 
     /// Its channel is live. Its last message came so long ago, if it has had any.
     pub fn on_start(&mut self, cx: &Cx, topic: TopicId, silence: Option<Duration>) {
         let Some(followed) = self.all.get_mut(&topic) else { return };
         let left = silence.map(|it| self.policy.linger.saturating_sub(it)).unwrap_or_default();
-        (followed.warm_until, followed.is_broken) = (followed.warm_until.max(cx.now + left), false);
-        let Followed { state, backing, warm_until: review, .. } = *followed;
-        self.mending.swap_remove(&topic);
-        if let State::Quiet { .. } = state {
+        followed.warm_until = followed.warm_until.max(cx.now + left);
+        if let Followed { state: State::Quiet { .. }, warm_until: review, .. } = *followed {
             self.enter(topic, State::Fed { review });
-            // Its followers have read forwards.
-            self.watchers.set_stopped(topic, false);
-            self.back(topic, Backing::Bells);
-            self.renew_beside_feed(topic);
-        } else if backing == Backing::Awaited {
-            self.back_with_bells(cx, topic);
         }
+    }
+
+    /// Its channel has no source. Returns whether that holds its followers up.
+    pub fn on_failure(&mut self, topic: TopicId) -> bool {
+        let Some(Followed { state: State::Quiet { renewal, .. }, .. }) = self.all.get(&topic)
+        else {
+            return true;
+        };
+        self.enter(topic, State::Quiet { renewal: *renewal, is_waking: false });
+        self.orders.push_back(Order::CloseFeed(topic));
+        false
     }
 
     /// `last_message`: when one was last given.
@@ -307,36 +243,22 @@ impl Topics {
         outcome: Result<(), Refusal>,
         last_message: Option<Instant>,
     ) {
-        let says_fed = self.placing.swap_remove(&topic).is_some_and(|it| it.has_feed);
-        let renewal = outcome.map(|()| self.watchers.add(cx, (topic, says_fed), self.term));
-        let can_ring = self.can_ring(cx, topic);
+        self.placing.swap_remove(&topic);
+        let renewal = outcome.map(|()| self.watchers.add(cx, topic, self.term));
         let Some(followed) = self.all.get_mut(&topic) else { return };
-        followed.is_refused = outcome.is_err() && can_ring;
-        let (state, has_feed) = (followed.state, followed.has_feed());
-        let (is_fed, failures) =
-            (matches!(state, State::Fed { .. }), std::mem::take(&mut followed.failures) + 1);
+        let State::Watching { has_feed } = followed.state else { return };
+        let failures = std::mem::take(&mut followed.failures) + 1;
         match renewal {
-            _ if !can_ring => self.feed_unwatched(cx, topic),
-            // It was placed for a feed that has gone since.
-            Ok(_) if says_fed && matches!(state, State::Watching { .. }) => {
-                self.queue.push_back(topic)
-            }
-            _ if matches!(state, State::Quiet { .. }) => {}
-            // A feed or tips would fail too, and at a higher cost.
-            Err(reason) if is_passing(reason) && is_fed => self.backers.put_off(cx, topic),
+            _ if !cx.host.can_ring(topic) => self.feed(cx, topic),
+            // A feed would fail too, and at a higher cost.
             Err(reason) if is_passing(reason) && !has_feed && failures < TRIES => {
                 followed.failures = failures;
                 let pause = (FIRST_PAUSE * (1 << failures)).mul_f32(cx.host.rng().f32() + 0.5) / 2;
                 self.pauses.set(cx.now + pause, topic);
                 self.deafen(topic, reason, cx.now);
             }
-            Err(_) => {
-                self.feed_unwatched(cx, topic);
-                self.pauses.set(cx.now + self.policy.linger.max(RETRY), topic);
-            }
-            Ok(_) if is_fed || has_feed && self.keeps_warm(cx.now, topic, last_message) => {
-                self.back_with_bells(cx, topic)
-            }
+            Err(_) => self.feed(cx, topic),
+            Ok(_) if has_feed && self.keeps_warm(cx.now, topic, last_message) => {}
             Ok(renewal) => self.quieten(topic, renewal, (has_feed, true)),
         }
     }
@@ -361,7 +283,6 @@ impl Topics {
 
     fn renew_all(&mut self, now: Instant) {
         self.watchers.lapse(now);
-        self.queue.extend(self.fed.iter().map(|it| it.1));
         self.watched_topics().into_iter().for_each(|topic| self.watch(topic));
     }
 
@@ -371,13 +292,8 @@ impl Topics {
 
     /// Topics may have other keepers now.
     pub fn review(&mut self, cx: &Cx) {
-        for topic in self.watched.iter().chain(&self.fed).map(|it| it.1).collect::<Vec<_>>() {
-            match (self.needs_tips(topic), self.can_ring(cx, topic)) {
-                (false, false) => self.feed_unwatched(cx, topic),
-                (true, true) if !self.all[&topic].is_refused => self.queue.push_back(topic),
-                _ => {}
-            }
-        }
+        let unrung = self.watched.iter().map(|it| it.1).filter(|it| !cx.host.can_ring(*it));
+        unrung.collect::<Vec<_>>().into_iter().for_each(|topic| self.feed(cx, topic));
         self.vigil.review();
     }
 
@@ -390,6 +306,26 @@ impl Topics {
         let topics = self.watched.iter().take_while(|_| !doubted.is_empty()).map(|it| it.1);
         let topics = topics.filter(|it| doubted.contains(&cx.host.group(*it).span.first));
         self.orders.extend(topics.map(|topic| Order::Read { topic, is_new: false }));
+    }
+
+    fn notice_cut(&mut self, cx: &Cx) {
+        let before = self.cut_off;
+        self.cut_off = cx.host.is_cut_off().then(|| before.unwrap_or(cx.now));
+        if self.cut_off == before {
+            return;
+        }
+        self.orders.extend(before.map(|since| Order::Return(cx.now - since)));
+        for topic in self.fed.iter().map(|it| it.1).collect::<Vec<_>>() {
+            self.hear_feed(topic);
+        }
+    }
+
+    /// Its channel speaks for it, unless this node is cut off.
+    fn hear_feed(&mut self, topic: TopicId) {
+        match self.cut_off {
+            Some(since) => self.deafen(topic, Refusal::Unreachable, since),
+            None => self.hear_again(topic),
+        }
     }
 
     /// This node has stood still for so long.
@@ -405,21 +341,16 @@ impl Topics {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
-        for (&topic, placing) in &mut self.placing {
-            let Some(_) = placing.patience.take_if(|until| *until <= cx.now) else { continue };
-            self.backers.pause(cx);
+        for (&topic, until) in self.placing.iter_mut().filter(|it| *it.1 <= cx.now) {
+            *until = Instant::MAX;
             let state = self.all.get(&topic).map(|it| it.state);
             let is_awaited = state == Some(State::Watching { has_feed: false });
             self.orders.extend(is_awaited.then_some(Order::Read { topic, is_new: true }));
         }
         self.queue.extend(std::iter::from_fn(|| self.pauses.pop_due(cx.now)).map(|it| it.1));
-        while let Some(&(_, topic)) = self.renewals.first().filter(|it| it.0 <= cx.now) {
-            self.renewals.pop_first();
-            self.queue.push_back(topic);
-        }
         self.watchers.tick(cx, |topic| self.all.contains_key(topic));
         self.queue.shrink_to(2 * self.queue.len());
-        self.tend_feeds(cx);
+        self.notice_cut(cx);
         self.orphans.tick(cx);
         if self.watched.is_empty() {
             return;
@@ -436,19 +367,10 @@ impl Topics {
     /// Places the next watcher, if there is room. Returns whether anything has changed.
     pub fn step(&mut self, cx: &mut Cx, last_message: impl Fn(TopicId) -> Option<Instant>) -> bool {
         if let Some(topic) = self.queue.pop_front_if(|_| self.placing.len() < MAX_PLACING) {
-            match self.all.get(&topic).map(|it| it.state) {
-                Some(State::Watching { .. }) => self.place(cx, topic, false),
-                Some(State::Fed { .. }) => _ = self.backers.waiting.insert(topic),
-                _ => {}
-            }
-        } else if let Some(topic) = self.backers.next(cx, self.placing.len()) {
-            let is_fed =
-                self.all.get(&topic).is_some_and(|it| matches!(it.state, State::Fed { .. }));
-            let is_placed =
-                !self.needs_tips(topic) && self.watchers.backing(cx.now, topic).is_some();
-            if is_fed && !is_placed && self.can_ring(cx, topic) {
-                self.backers.on_placing(cx);
-                self.place(cx, topic, true);
+            let state = self.all.get(&topic).map(|it| it.state);
+            if matches!(state, Some(State::Watching { .. })) && !self.placing.contains_key(&topic) {
+                self.placing.insert(topic, cx.now + PATIENCE);
+                cx.out.push(Action::Watch(topic));
             }
         } else if let Some(&(renewal, topic)) = self.watched.first()
             && renewal <= cx.now
@@ -461,8 +383,8 @@ impl Topics {
             && self.placing.len() < MAX_UPKEEP
             && !cx.is_strained()
         {
-            if !self.can_ring(cx, topic) {
-                self.feed_unwatched(cx, topic);
+            if !cx.host.can_ring(topic) {
+                self.feed(cx, topic);
             } else if !self.keeps_warm(cx.now, topic, last_message(topic)) {
                 match self.watchers.renewal(cx.now, topic) {
                     Some(renewal) => self.quieten(topic, renewal, (true, false)),
@@ -475,16 +397,9 @@ impl Topics {
         true
     }
 
-    fn place(&mut self, cx: &mut Cx, topic: TopicId, has_feed: bool) {
-        if !self.placing.contains_key(&topic) {
-            self.placing.insert(topic, Placing { has_feed, patience: Some(cx.now + PATIENCE) });
-            cx.out.push(Action::Watch { topic, has_feed });
-        }
-    }
-
     /// A node that has had many topics will soon have them again.
     fn has_spare_feeds(&self) -> bool {
-        self.all.len().max(self.watchers.quiet()) <= self.policy.spare
+        self.all.len().max(self.watchers.len()) <= self.policy.spare
     }
 
     /// Lets a topic keep its feed if it has lately had a message. Returns whether it has.
@@ -513,13 +428,9 @@ impl Topics {
             State::Watching { .. } => {}
         }
         match state {
-            // Its channel speaks for it from now on.
             State::Fed { review } => {
                 self.fed.insert((review, topic));
-                match self.cut_off {
-                    Some(since) => self.deafen(topic, Refusal::Unreachable, since),
-                    None => self.hear_again(topic),
-                }
+                self.hear_feed(topic);
             }
             State::Quiet { renewal, .. } => _ = self.watched.insert((renewal, topic)),
             State::Watching { .. } => {}

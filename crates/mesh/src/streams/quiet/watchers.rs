@@ -14,18 +14,12 @@ const UNUSED: Duration = Duration::from_secs(30 * 60);
 #[derive(Default)]
 pub struct Watchers {
     all: Map<TopicId, Watcher>,
-    /// How many of them say that they have a feed.
-    fed: usize,
     /// When it last looked for unused ones.
     swept: Instant,
 }
 
 struct Watcher {
     renewal: Instant,
-    /// It says so. Such a one is not saved, since the feed ends with the node.
-    has_feed: bool,
-    /// A keeper may have been told to stop.
-    is_stopped: bool,
     is_unused: bool,
 }
 
@@ -35,56 +29,26 @@ impl Watchers {
         let watcher = |(key, value): (Vec<u8>, Vec<u8>)| {
             let left = Stamp(u64::from_le_bytes(*value.first_chunk()?)) - now.wall;
             let renewal = if left <= longest { now.instant + left } else { now.instant };
-            Some((
-                TopicId(key.try_into().ok()?),
-                Watcher { renewal, has_feed: false, is_stopped: true, is_unused: false },
-            ))
+            Some((TopicId(key.try_into().ok()?), Watcher { renewal, is_unused: false }))
         };
-        Self { all: saved.into_iter().filter_map(watcher).collect(), fed: 0, swept: now.instant }
+        Self { all: saved.into_iter().filter_map(watcher).collect(), swept: now.instant }
     }
 
-    /// Those that were placed for quiet topics.
-    pub fn quiet(&self) -> usize {
-        self.all.len() - self.fed
+    pub fn len(&self) -> usize {
+        self.all.len()
     }
 
-    /// When the topic's watcher must be renewed, if that is yet to come and it will do without a feed.
+    /// When the topic's watcher must be renewed, if that is yet to come.
     pub fn renewal(&self, now: Instant, topic: TopicId) -> Option<Instant> {
-        self.all.get(&topic).filter(|it| !it.has_feed).map(|it| it.renewal).filter(|at| *at > now)
-    }
-
-    /// The same for one that stands beside a feed, with no read to arm it.
-    pub fn backing(&self, now: Instant, topic: TopicId) -> Option<Instant> {
-        self.all.get(&topic).filter(|it| !it.is_stopped).map(|it| it.renewal).filter(|at| *at > now)
-    }
-
-    /// When it is, or was, to be renewed.
-    pub fn end(&self, topic: TopicId) -> Option<Instant> {
-        self.all.get(&topic).map(|it| it.renewal)
-    }
-
-    pub fn set_stopped(&mut self, topic: TopicId, is_stopped: bool) {
-        self.all.get_mut(&topic).into_iter().for_each(|it| it.is_stopped = is_stopped);
+        self.all.get(&topic).map(|it| it.renewal).filter(|at| *at > now)
     }
 
     /// A watcher has been placed that is good for this `term`. Returns its end.
-    pub fn add(
-        &mut self,
-        cx: &mut Cx,
-        (topic, has_feed): (TopicId, bool),
-        term: Duration,
-    ) -> Instant {
-        let renewal = cx.now + term;
-        let old = self
-            .all
-            .insert(topic, Watcher { renewal, has_feed, is_stopped: false, is_unused: false });
-        let had_feed = old.map(|it| it.has_feed);
-        self.fed = self.fed + usize::from(has_feed) - usize::from(had_feed == Some(true));
-        if !has_feed || had_feed == Some(false) {
-            let saved = (!has_feed).then(|| (cx.host.now().wall + term).0.to_le_bytes().into());
-            cx.out.push(Action::SaveWatcher(topic, saved));
-        }
-        renewal
+    pub fn add(&mut self, cx: &mut Cx, topic: TopicId, term: Duration) -> Instant {
+        self.all.insert(topic, Watcher { renewal: cx.now + term, is_unused: false });
+        let saved = (cx.host.now().wall + term).0.to_le_bytes();
+        cx.out.push(Action::SaveWatcher(topic, Some(saved.into())));
+        cx.now + term
     }
 
     /// None of them can be relied on in this run. A later one finds that out in the same way.
@@ -99,10 +63,8 @@ impl Watchers {
         self.swept = cx.now;
         self.all.retain(|topic, watcher| {
             let was_unused = std::mem::replace(&mut watcher.is_unused, !is_followed(topic));
-            match was_unused && watcher.is_unused {
-                true if watcher.has_feed => self.fed -= 1,
-                true => cx.out.push(Action::SaveWatcher(*topic, None)),
-                false => {}
+            if was_unused && watcher.is_unused {
+                cx.out.push(Action::SaveWatcher(*topic, None));
             }
             !(was_unused && watcher.is_unused)
         });

@@ -280,22 +280,6 @@ impl Host for Node {
         false
     }
 
-    fn is_stalled(&self, _: LinkId) -> bool {
-        false
-    }
-
-    fn is_cut_off(&self) -> bool {
-        false
-    }
-
-    fn is_spared(&self, _: LinkId) -> bool {
-        false
-    }
-
-    fn lateness(&self) -> Duration {
-        Duration::ZERO
-    }
-
     fn is_isolated(&self) -> bool {
         false
     }
@@ -336,8 +320,16 @@ impl Host for Node {
         false
     }
 
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
+    fn is_spared(&self, _: LinkId) -> bool {
+        false
+    }
+
     fn cell_groups(&self) -> Vec<&Group> {
-        vec![&self.group]
+        Vec::new()
     }
 
     fn group_at(&self, _: u64) -> Option<&Group> {

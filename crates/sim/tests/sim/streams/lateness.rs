@@ -57,7 +57,7 @@ fn world(
     late: (Kind, Duration),
     counted: Kind,
 ) -> (World, Arc<AtomicUsize>) {
-    let feeds = FeedPolicy { watches: false, ..settings.feeds };
+    let feeds = FeedPolicy { spare: usize::MAX, ..settings.feeds };
     late_world(Settings { feeds, ..settings }, who, late, counted)
 }
 

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use base::{Map, NodeId, Now, Set, Topic, TopicId};
 use checker::adversary::{Filter, Pass, filter};
-use mesh::bell::Watcher;
-use mesh::frame::{Item, Request, ShortId, Work};
+use mesh::frame::Item;
 use mesh::{Call, Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 use sim::{Blocks, Node, Settings, World};
 
@@ -19,7 +18,7 @@ const CROWDED: usize = 30;
 const OWN: usize = 90;
 const OUTAGE_S: u32 = 15;
 
-/// By node and topic: who last started its stream, and the entry that it last asked for tips, or named for bells.
+/// By node and topic: who last started its stream, and the entry that it last asked for tips.
 #[derive(Default)]
 struct Paths {
     sources: Map<(NodeId, TopicId), NodeId>,
@@ -53,16 +52,6 @@ impl Filter for Tracer {
                 if !interest.is_direct =>
             {
                 self.paths.lock().unwrap().entries.insert((self.id, *topic), self.peers[link]);
-            }
-            Output::Send {
-                link,
-                frame: Frame::Request(Request { work: Work::Store(bundle), .. }),
-            } if let Some(watcher) =
-                Watcher::of(&bundle[0]).filter(|it| it.listener == self.id) =>
-            {
-                let named = self.peers.values().find(|it| ShortId::from(*it) == watcher.entries[0]);
-                let entry = *named.unwrap_or(&self.peers[link]);
-                self.paths.lock().unwrap().entries.insert((self.id, watcher.topic), entry);
             }
             Output::Send { frame: Frame::Subscribe { topic, .. }, .. } => {
                 self.paths.lock().unwrap().sources.swap_remove(&(self.id, *topic));
@@ -100,9 +89,9 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(seed: u64, hides_deaths: bool, watches: bool) -> Self {
-        // Every topic has a feed.
-        let feeds = mesh::FeedPolicy { spare: usize::MAX, watches, ..Default::default() };
+    fn new(seed: u64, hides_deaths: bool) -> Self {
+        // Every topic has a feed, as where its keepers cannot ring.
+        let feeds = mesh::FeedPolicy { spare: usize::MAX, ..Default::default() };
         let settings = Settings { cells: Some(4), encode: false, feeds, ..lossy(seed, 100, 60) };
         let (mut world, paths) = (World::new(settings), Arc::<Mutex<Paths>>::default());
         for node in world.nodes() {
@@ -223,8 +212,8 @@ impl Scene {
     }
 }
 
-fn assert_within_a_minute(hides_deaths: bool, watches: bool) {
-    let mut scene = Scene::new(1, hides_deaths, watches);
+fn assert_within_a_minute(hides_deaths: bool) {
+    let mut scene = Scene::new(1, hides_deaths);
     // Until an entry and a root have met every pair of fates. Longer paths fill each round.
     while scene.delays.keys().filter(|case| case.len() == 2).count() < 4 * 4 {
         [0, OUTAGE_S + 5].into_iter().for_each(|published_s| scene.strike(published_s));
@@ -235,15 +224,10 @@ fn assert_within_a_minute(hides_deaths: bool, watches: bool) {
 
 #[test]
 fn a_quiet_stream_is_at_most_a_minute_late_whichever_nodes_on_its_path_fail() {
-    assert_within_a_minute(false, false);
+    assert_within_a_minute(false);
 }
 
 #[test]
 fn a_quiet_stream_is_at_most_a_minute_late_though_no_store_tells_of_a_death() {
-    assert_within_a_minute(true, false);
-}
-
-#[test]
-fn a_quiet_stream_with_a_watcher_is_at_most_a_minute_late_whichever_nodes_on_its_path_fail() {
-    assert_within_a_minute(false, true);
+    assert_within_a_minute(true);
 }

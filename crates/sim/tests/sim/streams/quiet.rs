@@ -347,7 +347,7 @@ fn a_quiet_stream_is_rung_after_every_keeper_has_lost_its_disk_or_its_place() {
 
 #[test]
 fn a_stream_that_never_keeps_a_feed_follows_its_topic_through_chapters() {
-    let feeds = FeedPolicy { spare: 0, linger: Duration::ZERO, watches: true };
+    let feeds = FeedPolicy { spare: 0, linger: Duration::ZERO };
     let mut world = World::running(Settings { feeds, largest_chapter: 2000, ..lossy(1, 12, 2) });
     let (reader, writer) = (world.relays()[0], world.relays()[1]);
     let stream = world.subscribe(reader, &topic(0), None).unwrap();
@@ -399,42 +399,6 @@ fn a_node_that_restarts_reads_each_quiet_topic_once_and_is_rung_again_whatever_i
         for (number, stream) in streams.into_iter().enumerate() {
             let all = missed.get(number).into_iter().chain([&sent[number]]);
             assert!(heard(&mut world, stream).iter().eq(all), "topic {number}");
-        }
-    }
-}
-
-#[test]
-fn feeds_that_break_cost_nothing_until_a_message_which_is_then_hardly_late() {
-    for cells in [1, 4] {
-        let (mut world, reader, writer, asked) =
-            counting(Settings { cells: Some(cells), ..lossy(1, 24, 4) });
-        let root = super::lateness::root(&world, 0);
-        let numbers = (0..1000).filter(|it| super::lateness::root(&world, *it) == root);
-        let topics: Vec<_> = numbers.take(12).map(topic).collect();
-        // Among so many they are not checked meanwhile.
-        (1000..1040).for_each(|n| _ = world.subscribe(reader, &topic(n), None).unwrap());
-        let streams: Vec<_> =
-            topics.iter().map(|it| world.subscribe(reader, it, None).unwrap()).collect();
-        world.run_for(30 * SECOND);
-        asked.take();
-        world.power_cut(root);
-        world.run_for(90 * SECOND);
-        world.start(root);
-        world.run_for(30 * SECOND);
-        let [reads, watchers, _] = asked.take();
-        assert_eq!((streams.len(), reads, watchers), (12, 0, 0), "{cells} cells");
-        for round in 0..2 {
-            let sent: Vec<_> =
-                topics.iter().map(|it| world.send(writer, it, b"anybody?").1).collect();
-            world.run_for(2 * SECOND);
-            streams.iter().zip(sent).for_each(|(it, id)| assert_eq!(heard(&mut world, *it), [id]));
-            let [reads, _, feeds] = asked.take();
-            assert!(
-                if round == 0 { feeds >= 12 } else { reads + feeds == 0 },
-                "{reads} and {feeds}"
-            );
-            world.run_for(10 * SECOND);
-            asked.take();
         }
     }
 }

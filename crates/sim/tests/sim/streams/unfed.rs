@@ -1,39 +1,21 @@
-//! The promises that other tests try with feeds and watchers, on streams that do without one or the other.
+//! The promises that other tests try with feeds, on streams that do without whenever they can.
 
 use std::time::Duration;
 
 use mesh::FeedPolicy;
 
-macro_rules! with_policy {
-    ($policy:expr; $($module:path: $($test:ident),+;)+) => {$($(
+macro_rules! without_feeds {
+    ($($module:path: $($test:ident),+;)+) => {$($(
         #[test]
         fn $test() {
             use $module as module;
-            crate::FEEDS.set($policy);
+            crate::FEEDS.set(FeedPolicy { spare: 0, linger: Duration::ZERO });
             module::$test();
         }
     )+)+};
 }
 
-/// As beside keepers of release 0.4.0.
-mod unwatched {
-    with_policy! {
-        mesh::FeedPolicy { watches: false, ..<_>::default() };
-        crate::streams:
-            a_quiet_topic_is_hardly_late_when_its_root_dies,
-            in_small_cells_too_every_subscriber_hears_that_a_store_has_died;
-        crate::withholding:
-            a_source_that_falls_silent_is_found_out_and_then_holds_nothing_up_for_long,
-            a_message_that_the_root_hides_in_a_burst_comes_within_a_minute,
-            one_keeper_cannot_withhold_a_message,
-            one_keeper_cannot_withhold_a_message_while_the_home_that_gives_tips_is_dead,
-            one_keeper_cannot_withhold_from_anybody_in_a_crowd_with_or_without_the_home_that_gives_tips,
-            one_keeper_cannot_withhold_for_over_a_minute_while_the_entry_that_passes_tips_on_is_dead;
-    }
-}
-
-with_policy! {
-    FeedPolicy { spare: 0, linger: Duration::ZERO, watches: true };
+without_feeds! {
     crate::notices:
         a_listener_to_a_busy_topic_is_told_within_500_messages_of_its_last,
         a_stream_says_when_its_node_is_cut_off_and_when_it_is_live_again;

@@ -13,9 +13,9 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, Map, NodeId, Stamp, TopicId};
 
+use super::channel::keepers_in_turn;
+use super::host::Cx;
 use crate::machine::LinkId;
-use crate::streams::channel::keepers_in_turn;
-use crate::streams::host::Cx;
 use crate::wire::frame::{Frame, Interest, Latest, MAX_PRINTS, Print};
 
 /// How far back a keeper tells a new listener of its messages, and of how many.
@@ -122,11 +122,6 @@ impl Tips {
         ear.far_listeners().for_each(|it| tell(cx, topic, it, &latest.arrivals));
         cx.add_load(ear.far_listeners().count());
         self.news.extend(ear.own.map(|_| latest));
-    }
-
-    /// Whether anybody depends on tips here.
-    pub fn are_wanted(&self) -> bool {
-        !self.ears.is_empty()
     }
 
     /// It is told at the next [`Tips::step`], with those that were synced with it.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set};
 
+use super::host::Cx;
 use crate::machine::LinkId;
-use crate::streams::host::Cx;
 use crate::wire::frame::Frame;
 
 /// Word of one store is acted on once in this time.
@@ -63,7 +63,7 @@ impl Lookout {
     fn pass_on(&mut self, cx: &mut Cx, store: NodeId) -> bool {
         self.heard.retain(|_, at| cx.now - *at < MEMORY);
         // Where all are late, most such word is false, and the tries would swamp a store that is only slow.
-        if self.heard.contains_key(&store) || cx.is_behind() {
+        if self.heard.contains_key(&store) || cx.budgets.is_behind {
             return false;
         }
         self.heard.insert(store, cx.now);
