@@ -12,7 +12,7 @@ Three more things could keep a message away for minutes. We found them by readin
 **What was built.** Every subscription has a watcher, which is on the keepers' disks and is rung until it answers. Beside a feed its bells are held back, except after a break that a keeper sees, and for up to 45 s by one *guard*.
 A feed without recent messages is dropped when it breaks. A check holds no live message back for over 300 ms, and a late root loses its crowd.
 
-**Decision: rejected.** It shortens the others' tail in the simulator, but [on real processes](#on-real-processes) it is worse by every measure. It is commit STREAMS, which the next one reverts.
+**Decision: rejected.** It shortens the others' tail in the simulator, but [on real processes](#on-real-processes) it is slower and dearer, in calm and with faults. It is commit f483f76c, which the next one reverts.
 Three parts stand alone, and are in use: word of a group that is wholly cut off, frames that wait on spared links, and heartbeats at most 57 s apart. What each gains in packets was not measured.
 
 ## Figures
