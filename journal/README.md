@@ -245,7 +245,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A stream has one feed, which the subscriber checks](one-feed.md)
 - [Keepers ring for watchers](watchers-and-bells.md)
 - [A quiet topic has a watcher and no feed](a-quiet-topic-has-no-feed.md)
-- [A feed as only a cache: built, and not adopted yet](a-feed-is-only-a-cache.md)
+- [A feed as only a cache: built, and slower on real processes](a-feed-is-only-a-cache.md)
 - [Tips expose a root that keeps quiet](a-root-that-keeps-quiet.md)
 - [Only evidence or a fixed budget may add work](streams-and-lateness.md)
 - [A crowd spreads over a tree, and entries tell of a dead source](crowds-and-dead-sources.md)
