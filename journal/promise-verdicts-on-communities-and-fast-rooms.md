@@ -12,7 +12,7 @@ Each check ran once unless a row says otherwise, so this finds no rare race. No 
 | Only moderators announce, or call `@room` | A moderator was demoted, and edited his old announcement into `@room SPAM`. | **Broke.** Mended in bda89525, and checked again. |
 | Bad input is refused | Names, times and counts past each limit, 101 channels, 501 accounts, `via` with a line break | Holds. |
 | `approval` with `recent` | 121 newcomers with 360 mentions, and older members who renamed, or left and came back | Holds: only the newcomers were folded, and the mentions were gone at the first look. |
-| | `recent` in a second call | **Open:** `second_recent_silences_nobody`. The first call's approvals cannot be taken back, and a refusal would also hit a retry. |
+| | `recent` in a second call | **Broke:** `second_recent_silences_nobody`. The first call's approvals cannot be taken back, so the second is now refused. One that ends an `open` entry and silences somebody still passes, or one approved newcomer would keep a wave going. |
 | `closed` | By link, by a member's and a moderator's invitation, after a leave, after a removal, and through 0.4.0 | Holds. The last joins, and is folded. |
 | Timeouts | Sends, edits, reactions, reports and hooks, and a leave and a join | Holds. |
 | What is sent in a timeout is folded | A second timeout | **Open:** `second_timeout_unfolds_the_first`. Only the last is kept. |

@@ -31,9 +31,8 @@ impl From<Error<Refusal>> for Failure {
             SlowMode(_) => return Refusal::new(Code::Throttled, error.to_string()).unsent().into(),
             NoChannel => Code::NotFound,
             ChannelClosed | Announcements | Unapproved | TimedOut(_) => Code::Forbidden,
-            NoCommunity | ChannelName | ChannelExists | Rule | People | Mentions(_) => {
-                Code::Invalid
-            }
+            NoCommunity | ChannelName | ChannelExists | Rule | People | Mentions(_)
+            | Approved(_) => Code::Invalid,
             TooManyChannels | TooManyLevels | TooManyReports => Code::Invalid,
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
             NotMember | Closed | Banned | Role | Overruled | Void | NotAuthor | Uninvited => {

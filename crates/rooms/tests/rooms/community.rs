@@ -150,6 +150,30 @@ fn a_closed_room_takes_whom_a_moderator_invites_and_not_one_who_was_removed() {
 }
 
 #[test]
+fn recent_is_refused_if_it_spares_somebody_unless_it_stops_a_wave() {
+    let (mut world, [ada, bob, cy]) = World::of(["ada", "bob", "cy"]);
+    let (room, link) = found(&mut world, &[ada, bob]);
+    let stop =
+        || rules(Rules { entry: Some(Entry::Approval), recent: 600 * SECOND, ..Rules::default() });
+    // The second is a retry.
+    for _ in 0..2 {
+        world.act(ada, room, stop());
+    }
+    world.act(ada, room, approve(bob));
+    assert_eq!(world.try_to(ada, room, stop()), Err(Error::Approved(1)));
+    world.act(ada, room, entry(Entry::Open));
+    assert_eq!(world.try_to(ada, room, stop()), Err(Error::Approved(1)));
+    world.enter(cy, Request::Join(link));
+    world.run(5 * SECOND);
+    world.act(ada, room, stop());
+    assert_eq!(
+        [bob, cy].map(|it| room_of(&world, ada, room).awaits_approval(it.id)),
+        [false, true]
+    );
+    assert_eq!(world.try_to(ada, room, stop()), Err(Error::Approved(1)));
+}
+
+#[test]
 fn an_undo_takes_back_its_targets_approvals_and_nobody_elses() {
     let (mut world, [ada, moderator, old, new]) = World::of(["ada", "moderator", "old", "new"]);
     let (room, link) = found(&mut world, &[ada, moderator, old]);

@@ -156,6 +156,7 @@ impl<'a, E> Draft<'a, E> {
             return Err(Error::Rule);
         }
         if let Some(entry) = entry {
+            self.check_recent(recent)?;
             if entry != Entry::Open && self.community().entry() == Entry::Open {
                 self.approve_residents(recent);
             }
@@ -166,14 +167,36 @@ impl<'a, E> Draft<'a, E> {
         Ok(())
     }
 
+    /// `recent` ends no approval. So it is refused if it would spare somebody, unless it stops a wave that is under way.
+    fn check_recent(&self, recent: Duration) -> Result<(), Error<E>> {
+        if recent.is_zero() {
+            return Ok(());
+        }
+        let (room, community) = (self.room, self.community());
+        let is_meant = |who: &AccountId| {
+            !self.is_resident(*who, recent)
+                && room.member(*who).is_some()
+                && !room.is_moderator(*who)
+        };
+        let (spared, silenced): (Vec<_>, Vec<_>) = room
+            .people()
+            .filter(is_meant)
+            .partition(|who| community.has_pass(pass(*who, &self.person(*who).expulsions())));
+        let stops_wave = community.entry() == Entry::Open && !silenced.is_empty();
+        if spared.is_empty() || stops_wave { Ok(()) } else { Err(Error::Approved(spared.len())) }
+    }
+
+    fn is_resident(&self, who: AccountId, recent: Duration) -> bool {
+        let cutoff = if recent.is_zero() { Stamp::MAX } else { self.cx.now.wall - recent };
+        self.room.presences(who).any(|it| it.1.version <= cutoff.0)
+    }
+
     /// No record says when somebody first came, so the moderator's node names those who were there, but for the
     /// `recent` ones. One who has gone is named for the sake of their messages.
     fn approve_residents(&mut self, recent: Duration) {
         let room = self.room;
-        let cutoff = if recent.is_zero() { Stamp::MAX } else { self.cx.now.wall - recent };
-        let is_resident = |who: &_| room.presences(*who).any(|it| it.1.version <= cutoff.0);
         let mut passes = Ids::new();
-        for who in room.people().filter(is_resident) {
+        for who in room.people().filter(|it| self.is_resident(*it, recent)) {
             passes.insert(pass(who, &Ids::new()));
             let expulsions = self.person(who).expulsions();
             if !expulsions.is_empty() && room.member(who).is_some() {
