@@ -19,7 +19,7 @@ Each check ran once unless a row says otherwise, so this finds no rare race. No 
 | Slow mode, and `max_mentions` | Eight sends at once, a retry, a deletion, a leave and a join, an edit | Holds. A restart forgets the pause, so the next send gets `200` and is left to readers' folding. The docs now say so. |
 | A ban of many purges | 119 accounts with 357 messages | Holds, on another node within 0.1 s, and `updates` named all 357. |
 | A report stays open | Its reporter made 44 later ones, which were dealt with. | **Broke.** Mended in bda89525, and checked again. |
-| Any member can report | Again, after a dismissal and an edit | **Open:** `report_after_dismissal_is_lost`. Both reports are one record. |
+| Any member can report | Again, after a dismissal and an edit | **Broke:** `report_after_dismissal_is_lost`. Both reports are one record, so the second is now refused. |
 | Changes that cross all hold | Six at once from two moderators, with no partition | Holds, and three nodes agree. |
 | Folded messages notify nobody; channels have levels | Twelve combinations, to a webhook | Holds. |
 | Hooks | Thirteen bodies, the secret as a token, another channel in the path, limited tokens, revocation | Holds. Blocks that have only `fields` get `400`, and so does a form whose first field is not `payload`. |

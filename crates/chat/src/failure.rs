@@ -33,7 +33,7 @@ impl From<Error<Refusal>> for Failure {
             ChannelClosed | Announcements | Unapproved | TimedOut(_) => Code::Forbidden,
             NoCommunity | ChannelName | ChannelExists | Rule | People | Mentions(_)
             | Approved(_) => Code::Invalid,
-            TooManyChannels | TooManyLevels | TooManyReports => Code::Invalid,
+            TooManyChannels | TooManyLevels | TooManyReports | Dismissed => Code::Invalid,
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
             NotMember | Closed | Banned | Role | Overruled | Void | NotAuthor | Uninvited => {
                 Code::Forbidden

@@ -76,6 +76,8 @@ pub enum Error<E> {
     People,
     #[error("{MAX_REPORTS} of your reports are still open; wait for a moderator")]
     TooManyReports,
+    #[error("your report of that message was dismissed; if it has changed, write to a moderator")]
+    Dismissed,
     #[error("recent cannot silence {0} who are approved already; ban them, or leave recent out")]
     Approved(usize),
     #[error("that channel is closed")]

@@ -373,7 +373,7 @@ fn a_report_reaches_moderators_and_ends_with_its_message_or_its_dismissal() {
         garden.call(ada, "dismiss", ids[19].clone()).await;
         garden.call(ada, "delete", ids[18].clone()).await;
         town.sleep(SOON).await;
-        garden.call(bob, "report", ids[19].clone()).await;
+        assert_eq!(garden.refusal(bob, "report", ids[19].clone()).await, Some(Code::Invalid));
         town.sleep(SOON).await;
         let reports = garden.call(ada, "reports", json!({})).await["reports"].take();
         assert_eq!(

@@ -69,7 +69,9 @@ impl<'a, E> Draft<'a, E> {
                 self.check_voice()?;
                 let id = self.note(Act::Community(Some(Deed::Report(message))));
                 // A new copy would outlive the dismissal.
-                self.records.pop_if(|_| self.room.roster.deleted.contains(&id));
+                if self.records.pop_if(|_| self.room.roster.deleted.contains(&id)).is_some() {
+                    return Err(Error::Dismissed);
+                }
             }
             Order::Dismiss(message) => {
                 let reports = self.room.reports().filter(|it| it.message == message);
