@@ -15,7 +15,7 @@ Each check ran once unless a row says otherwise, so this finds no rare race. No 
 | | `recent` in a second call | **Broke:** `second_recent_silences_nobody`. The first call's approvals cannot be taken back, so the second is now refused. One that ends an `open` entry and silences somebody still passes, or one approved newcomer would keep a wave going. |
 | `closed` | By link, by a member's and a moderator's invitation, after a leave, after a removal, and through 0.4.0 | Holds. The last joins, and is folded. |
 | Timeouts | Sends, edits, reactions, reports and hooks, and a leave and a join | Holds. |
-| What is sent in a timeout is folded | A second timeout | **Open:** `second_timeout_unfolds_the_first`. Only the last is kept. |
+| What is sent in a timeout is folded | A second timeout | **Broke:** `second_timeout_unfolds_the_first`. Only the last was kept. Now all are, and a higher version overrules the others only from its own start. |
 | Slow mode, and `max_mentions` | Eight sends at once, a retry, a deletion, a leave and a join, an edit | Holds. A restart forgets the pause, so the next send gets `200` and is left to readers' folding. The docs now say so. |
 | A ban of many purges | 119 accounts with 357 messages | Holds, on another node within 0.1 s, and `updates` named all 357. |
 | A report stays open | Its reporter made 44 later ones, which were dealt with. | **Broke.** Mended in bda89525, and checked again. |

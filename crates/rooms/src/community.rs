@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use base::Stamp;
@@ -118,6 +119,8 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Community {
     settings: BTreeMap<Subject, Setting>,
+    /// All that each was given, in the order of their starts. None overlap.
+    timeouts: BTreeMap<AccountId, Vec<Range<Stamp>>>,
     /// Those that each moderator has given.
     passes: BTreeMap<AccountId, Ids>,
     /// The latest first.
@@ -145,8 +148,12 @@ impl Value {
 
 impl Community {
     /// What a room has before its first setting.
-    pub(crate) const NONE: Self =
-        Self { settings: BTreeMap::new(), passes: BTreeMap::new(), reports: Vec::new() };
+    pub(crate) const NONE: Self = Self {
+        settings: BTreeMap::new(),
+        timeouts: BTreeMap::new(),
+        passes: BTreeMap::new(),
+        reports: Vec::new(),
+    };
 
     /// `None` if no setting counts. Each record comes with the time of its latest copy.
     pub(crate) fn of<'a>(
@@ -175,6 +182,14 @@ impl Community {
             }
         }
         settings.sort_by_key(|it| it.0);
+        for (_, Setting { since, value, .. }) in &settings {
+            let Value::Timeout(who, until) = value else { continue };
+            // It overrules lower versions only from its own start.
+            let spans = community.timeouts.entry(*who).or_default();
+            spans.truncate(spans.partition_point(|it| it.start < *since));
+            spans.last_mut().into_iter().for_each(|it| it.end = it.end.min(*since));
+            spans.push(*since..(*until).min(Stamp(crate::MAX_POSITION)));
+        }
         community
             .settings
             .extend(settings.into_iter().map(|(_, it)| (it.value.subject(), it.clone())));
@@ -237,18 +252,18 @@ impl Community {
         Some((*most, since))
     }
 
-    /// The last that they were given, which may be over.
-    pub(crate) fn timeout(&self, who: AccountId) -> Option<std::ops::Range<Stamp>> {
-        let (Value::Timeout(_, until), since) = self.get(Subject::Timeout(who))? else {
-            return None;
-        };
-        Some(since..(*until).min(Stamp(crate::MAX_POSITION)))
+    /// The last may be under way.
+    pub(crate) fn timeouts(&self, who: AccountId) -> &[Range<Stamp>] {
+        self.timeouts.get(&who).map_or(&[], Vec::as_slice)
     }
 
     /// Differs whenever the settings or the approvals do.
     pub(crate) fn digest(&self) -> base::MessageId {
         let counts = Vec::from_iter(self.passes.values().map(Ids::len));
-        crypto::hash("ledgerpost 3 rules", &(Vec::from_iter(self.settings.values()), counts))
+        crypto::hash(
+            "ledgerpost 3 rules",
+            &(Vec::from_iter(self.settings.values()), &self.timeouts, counts),
+        )
     }
 
     pub(crate) fn has_pass(&self, pass: RecordId) -> bool {

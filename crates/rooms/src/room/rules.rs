@@ -34,7 +34,7 @@ impl Room {
 
     /// The end of their timeout, if it is under way.
     pub fn timeout(&self, who: AccountId, now: Stamp) -> Option<Stamp> {
-        let end = self.community()?.timeout(who)?.end;
+        let end = self.community()?.timeouts(who).last()?.end;
         (now < end && !self.is_moderator(who)).then_some(end)
     }
 
@@ -60,7 +60,7 @@ impl Room {
             |(most, since)| holds(since) && text::count_mentions(text) > usize::from(most);
         let fold = if self.lacks_pass(post.author, |all| &all & &post.body.after) {
             Fold::Unapproved
-        } else if community.timeout(post.author).is_some_and(|it| it.contains(&at)) {
+        } else if community.timeouts(post.author).iter().any(|it| it.contains(&at)) {
             Fold::Timeout
         } else if channel.closed.is_some_and(holds) {
             Fold::Closed

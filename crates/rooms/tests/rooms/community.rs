@@ -194,6 +194,25 @@ fn an_undo_takes_back_its_targets_approvals_and_nobody_elses() {
 }
 
 #[test]
+fn each_timeout_folds_what_was_sent_in_it_and_nothing_after_its_early_end() {
+    let (mut world, people @ [ada, bob]) = World::of(["ada", "bob"]);
+    let (room, _) = found(&mut world, &people);
+    for seconds in [600, 0, 600, 0] {
+        world.act(ada, room, Action::Community(Order::TimeOut(bob.id, seconds * SECOND)));
+        world.run(5 * SECOND);
+        let text = world.shown(ada.node, room).len().to_string();
+        Modified::of(&world, bob, room).post(&mut world, &text, [].into(), Duration::ZERO);
+        world.run(5 * SECOND);
+    }
+    all_fold(&mut world, &people, room, &[Some(Fold::Timeout), None, Some(Fold::Timeout), None]);
+    let version = room_of(&world, ada, room).rules_version();
+    world.run(3 * RETENTION);
+    world.lose_rooms(bob.node);
+    world.run(10 * SECOND);
+    assert_eq!(people.map(|it| room_of(&world, it, room).rules_version()), [version; 2]);
+}
+
+#[test]
 fn changes_that_cross_all_hold_unless_they_are_of_one_rule_and_all_nodes_agree() {
     let (mut world, people @ [ada, bob, _]) = World::of(["ada", "bob", "cy"]);
     let (room, _) = found(&mut world, &people);
