@@ -307,7 +307,10 @@ impl Followers {
         let mut queues = std::iter::once(&mut self.queue.awaited).chain(&mut self.queue.waiting);
         let Some(waiting) = queues.find(|it| !it.is_empty()) else { return false };
         let is_due = self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0;
-        let room = match cx.is_strained() {
+        // A path's jitter strains the gate too, and a stream without a feed gets nothing but by reading.
+        let lacks_feed =
+            waiting.front().and_then(|it| self.all.get(it)).is_some_and(|it| it.is_quiet);
+        let room = match cx.is_strained() && (!lacks_feed || cx.budgets.sweeps.is_wary()) {
             _ if is_awaited => MAX_AWAITED_SWEEPS,
             true => LARGE_SWEEP * usize::from(is_due),
             false => MAX_SWEEPS,
