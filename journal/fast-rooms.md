@@ -51,6 +51,23 @@ The parts of the third step were not switched one by one. Its two profiles give 
 **What limits it.** The profile is flat now. Copying memory is 7%, and no other function over 6%. Most of the rest looks like cache misses among tables of accounts, rooms and arrivals, about a dozen for each delivery.
 The next step is more threads. Encoding frames and committing could each leave this one, for about a fifth each. Sharing rooms among engines would gain more, but an account's cursor and its marks span its rooms.
 
+## On a quiet machine
+
+32 EPYC cores, 97f9fa98 and 026756b5 in turn, 8 s at each rate. No answer was wrong. Each release kept its folder, so later runs began with more messages, and the host was busier in the third.
+
+| | messages a second | delivery p99, ms | refused | the node's CPU for one, ms |
+|---|---|---|---|---|
+| rooms of 10: 0.4.0 | 300 | 90, 46, 47 | 0 | 4.3 to 4.4 |
+| | 600 | 3,194, 5,198, 7,556 | 0 | 2.4 to 2.8 |
+| now | 2,500 | **1,386, 7,301, 9,098** | 0, 0, 178 | 0.66 to 0.84 |
+| | 5,000 | 12,298, 15,412, 16,481 | 3,546 to 12,497 | 0.62 to 0.99 |
+| rooms of 100: 0.4.0 | 35 | 98, 119, 136 | 0 | 26 to 31 |
+| | 70 | 468, 842, 294 | 0 | 20 |
+| now | 700 | **128, 227, 3,141** | 0 | 2.1 to 2.4 |
+| | 1,000 | 356, 1,468, 6,624 | 0 | 1.7 to 1.9 |
+
+So more cores do not help, since the one thread takes 0.4 ms or more a message. **It slowed from run to run,** and a start grew from 7 to 36 s. A fuller `rooms.db` is the first suspect.
+
 ## Beside others
 
 `scripts/rooms_peers.py` plays only the messages, in rooms of ten, on one server. Each ran three times for 8 s on those cores, beside other work, and every delivery was checked.
