@@ -88,6 +88,31 @@ test("the next tabs send what a closed one left, once", async (t) => {
   assert.deepEqual(await history("left"), numbered(5));
 });
 
+test("a late receipt puts no message below a later one that was stored elsewhere", async (t) => {
+  const page = await openChat(t, "receipt", bob);
+  let publishTag: number | undefined;
+  let release: (() => void) | undefined;
+  await intercept(page, {
+    request({ type, tag }) {
+      if (type === "publish") publishTag = tag;
+    },
+    answer(frame, answer) {
+      if (publishTag === undefined || frame.tag !== publishTag) return true;
+      release = () => answer(frame);
+      return false;
+    },
+  });
+  await page.reload();
+  await reaches(page, "Live");
+  await say(page, "message 0");
+  await eventually(() => assert.ok(release, "the receipt has not come"));
+  await (await cluster.connect(bob)).publish("receipt", "message 1");
+  await shows(page, ["message 1", "message 0"]);
+  release?.();
+  await stored(page, 1);
+  await shows(page, numbered(2));
+});
+
 test("a tab that was open already sends what a closed one left before its own", async (t) => {
   const page = await openChat(t, "beside", bob);
   const network = await outage(page);

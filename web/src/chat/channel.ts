@@ -159,9 +159,13 @@ export class Channel {
     if (kept === message || this.live.has(kept)) {
       // It has stood at the end so far, with any copy hidden. Receipts may come in any order.
       this.messages = this.messages.filter((other) => other !== kept);
+      // Those that another tab stores get no receipt here, and so stay where they came.
+      const willMove = [...this.echoes].flatMap(([{ isLeft }, echo]) => (isLeft ? [] : echo));
+      const stays = (it: Message) =>
+        this.receipts.has(it) || (this.isMine(it) && !willMove.includes(it));
       this.insert(
         kept,
-        this.messages.findIndex((it) => this.receipts.has(it) && isBefore(kept, it)),
+        this.messages.findIndex((it) => isBefore(kept, it) && stays(it)),
       );
     }
     this.receipts.set(kept, receipt);
