@@ -5,6 +5,7 @@ message while another's pass it. Its cursors cannot name the held one, so those 
 readers resume there through the same node, which must not serve them from the first one's stream, after the last of those events.
 
 --control has no old store.
+--promptly counts a message as missed if it comes over 3 s after the last, as one that is held for order now and then does.
 """
 
 import asyncio
@@ -55,7 +56,8 @@ async def missed(node, first, at):
     reader.cursor = first.cursors[at]
     await reader.follow(node)
     owed, began = set(first.texts[at + 1 :]), now()
-    while first.texts[-1] not in reader.texts and now() - began < 30:
+    awaited = {first.texts[-1]} if "--promptly" in sys.argv else owed
+    while not awaited <= set(reader.texts) and now() - began < 30:
         await sleep(0.1)
     await sleep(3)
     reader.leave()
