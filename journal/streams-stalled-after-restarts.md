@@ -38,6 +38,6 @@ So nothing was changed in the hold. The last row is a part of a known issue, and
 ## A resumed stream beside 0.4.0
 
 `resume_skips_what_passed_a_held_message` failed in one of two runs of all cases. A copy that listened 25 s longer failed in 1 of 16 runs, against 0 of 10 on 3b5018a5.
-Its last lines showed two of its four readers, and both had then got all that they lacked. So those messages were late and not lost, probably for the budget on the hold's reads.
+Its last lines showed two of its four readers, and both had then got all that they lacked. So theirs were late and not lost, probably for the budget on the hold's reads. The other two were not seen.
 
 The case had given them 3 s after the topic's last message. It now gives all the 30 s that it gave the last. Its former rule is `--promptly`, which is an open bug.

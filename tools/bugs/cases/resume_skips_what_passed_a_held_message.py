@@ -20,6 +20,7 @@ from harness import need
 from net import BIN, WAN, each, main, network, now, sleep
 
 OLD = os.environ["LEDGERPOST_OLD"]
+PROMPTLY = "--promptly" in sys.argv
 
 
 class Recorder(Follower):
@@ -56,8 +57,7 @@ async def missed(node, first, at):
     reader.cursor = first.cursors[at]
     await reader.follow(node)
     owed, began = set(first.texts[at + 1 :]), now()
-    awaited = {first.texts[-1]} if "--promptly" in sys.argv else owed
-    while not awaited <= set(reader.texts) and now() - began < 30:
+    while not ({first.texts[-1]} if PROMPTLY else owed) <= set(reader.texts) and now() - began < 30:
         await sleep(0.1)
     await sleep(3)
     reader.leave()
