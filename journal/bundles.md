@@ -54,3 +54,8 @@ places, record bytes first, so boxing was dropped.
 **Left open then.** A cold start at over 100,000 a second a node often throttles an honest link, and a
 throttled bundle can then take seconds. At 5,000 a second the cost is wakes and syncs, 60% of it in the
 kernel, and only waiting to fill batches would cut it.
+
+## Proofs of bundles and of wild retries
+
+Publishes that reach the origin together and have the same keepers share one request, a *bundle* of up to 32 KiB. None waits for another. A keeper proves all of a bundle or none.
+A retry whose time is far from its origin's clock is put to all five keepers, since one that holds it takes it whatever its time.

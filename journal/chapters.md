@@ -86,3 +86,21 @@ horizon, although its keepers keep it for a retention of counted time. A reader 
 
 - A store weighs its topics while it runs. After a restart it knows only the heaviest of each segment, so another may take one more limit before it moves.
 - A pointer's word that earlier chapters have closed counts only once two keepers of the home have passed that time without a recent step of the clock.
+
+## The finer rules
+
+**A closed chapter takes no publish.** Each request brings the chapter's terms, which its id vouches for. Without them, a keeper takes only a message that is under 2 s old, until it has read the contents.
+
+A page reads the contents, the home group and each chapter that it touches, all at once, and merges them. So it costs three reads or more, and a node's first such page takes two more round trips.
+If a chapter's keys show that the page goes on in the next, that is read while the records are still coming.
+
+| what | rule |
+|---|---|
+| a store's limit for one topic or chapter | an eighth of the room that it has below 90%, between 1/2048 and 1/16 of `store.max_bytes` |
+| the same, for a topic that takes much of [one operator's allowance](../docs/fairness.md#busy-topics) | an eighth of that allowance, or an hour of the topic if that is more |
+| how long a chapter is used | the time in which it should reach its limit: at most 16 hours, and at least 4 s unless that would take a quarter of its keepers' room. A move takes about a second |
+| when a topic goes back home | when a chapter has not had 1/256 of its limit by half time |
+| chapters of one topic | 8,192 in a retention; past that it stays at home |
+
+So a store that fills up sheds ever lighter topics. `ledgerpost_chapters_named_total` counts the pointers that a store has written.
+A slow topic whose every message comes from another node stays mostly at home, since few of those nodes know the open chapter.

@@ -106,3 +106,14 @@ A message that is late at one keeper may have been read at another, so a further
 | the marked keepers that held a message are down | Up to those 13 s come again: **readers may get repeats when keepers fail, and drop them by id.** |
 | a lap loses a keeper, or one restarts | The lap stops at the boundary, and the next reads unmarked keepers from before the older marks. If it loses all, it starts again. |
 | a copy is repaired over 16 s after its message arrived | It is dated back to 10.6 s after that arrival, so repair does not make old messages late. Such copies are read from the oldest mark. |
+
+## Waits, foreign marks and expiry
+
+**No one keeper can hide a message,** since a read meets each write in two keepers. A liar beside an old disk is a [known issue](../README.md#known-issues). Three of five are enough only if each says that a fourth is [excused](../docs/internals/replication.md#stores-that-never-return), or that both others are given up.
+Otherwise a page is refused after 4 s, and for the next minute at once. A keeper that is catching up is awaited for 8 s, and a late answer on a live link for about 5 s.
+
+Stores that are restored from old disks can take themselves for a topic's group. Keepers remember their groups, and a cursor whose marks two of them disown starts again from the topic's first message.
+
+**A cursor is told when messages may have expired unread.** If its reader was last up to date before what the keepers have let expire, the page asks for their [expiry notes](../docs/internals/storage.md#notes-of-what-has-expired).
+It says `expired` unless all keepers but one show that nothing was missed. An incomplete page of a topic without chapters goes by the keepers that it has, and leaves the rest to the next whole page.
+A stream waits, resumed or not, and any other page is refused, while too few keepers answer to tell. The same goes while only two answer, and disagree. An old cursor can hear `expired` in vain if a keeper lies, or the topic's note is lost. So can one from within 13 s of several messages, after a keeper has restarted or changed.

@@ -83,3 +83,31 @@ for publishes only.
   simulator, where goodput behind a hidden queue at 20 times the capacity went from 1% of the best to 96%.
 - *Batching was expected to halve deliveries.* The ten hottest topics make 55% of them. But a send was about 1,000 B, so a packet held 1.4.
   Removing a hop was worth more than any wait.
+
+## The finer rules of a link
+
+A node that lacks many links makes them only as fast as its CPU has time to spare.
+
+Every timeout grows with it, here and [in the core](../docs/internals/overload.md#hedging), so a busy machine is not taken for a dead one. A resend waits for backlogs of up to 15 s.
+
+Each pause between tries is half as long again as the last. While several links are silent, and the line loses under 8%, it is four times as long, up to a second.
+
+A node judges its own line by the median of its members' round trips. Each family of operators has one voice in that, so no one peer can make a node seem late.
+
+A link's window starts at 128 KiB and ignores scattered loss. It is cut to between 40% and 70% when a round trip loses more than one byte in twelve, or shows a standing delay.
+
+Copies stop when the window, the line or either CPU is short of room, and for a peer that is throttled. They thin out as the whole machine goes from 70% to 90% busy, by `/proc/stat`, down to four a second.
+A node with several cores copies reads too, while those are under 25% busy. Copies do not help against bursts of loss.
+
+A countersignature and a hello go first whatever the class, the window and the pace. They are sent again every second whatever the slowness, so that nothing keeps two ledgers apart or wastes a handshake.
+
+No answer to an unproven address is longer than its call. A node whose packets wait 400 ms answers only callers that it is dialing too, and *pressing* calls: those for a checkpoint that may differ, or for a group that waits.
+
+| counter | counts |
+|---|---|
+| `packets_sent` | all datagrams |
+| `publish_`, `history_`, `refusal_`, `delivery_`, `subscription_`, `checkpoint_`, `replica_`, `overlay_packets_sent` | those with new frames, by the first of these kinds that they hold. Each has a `_frames_sent` too. |
+| `ack_`, `copy_`, `resend_`, `ping_`, `handshake_packets_sent` | the rest |
+| `wire_bytes_sent`, `wire_bytes_received`, `repeated_bytes_sent` | UDP payloads, and second copies |
+| `checkpoint_bytes_sent` | the ledger's frames |
+| `busy_wire_bytes_sent`, `busy_checkpoint_bytes_sent` | the same, on links while above 100 frames a second |

@@ -36,3 +36,17 @@ link's acknowledgements, and its peer would close the link instead of hearing it
 | mimalloc without huge pages | 15,900 and 16,200 | 17.5 MiB |
 
 At saturation mimalloc finishes a fifth more ([bundles](bundles.md)), so it is used, without huge pages.
+
+## The threads
+
+| thread | work |
+|---|---|
+| `core` | Runs the event loop: the socket, the links and the core. |
+| `save` | Saves small values. One sync covers all that came during the last. |
+| `append` | Appends to the log, grouped the same way. It never waits to fill a group. |
+| `read` (2), `survey` | Answer queries. Those over whole spans, for repair, have their own thread. |
+| `upkeep` | Expires and scrubs. |
+| `gateway` | Serves clients. |
+
+A turn of the loop reads packets, gives the core a bounded share of peers' frames, finished disk work and users' calls, and then sends.
+A busy node lets work gather between turns, for a twentieth of its usual round trip and at most 2 ms. When pages are many, further threads decrypt them on spare cores.

@@ -69,3 +69,36 @@ at two round trips. Deliveries are 13, and fewer means longer waits. So the targ
 On slow machines the same holds: with no work of its own at all, a node's packets would take 28% of the core, against a target of 40% for everything.
 
 **Wrong guesses.** That wake-ups and system calls led the list: all of the kernel is 17%. And that misses of the TLB were the hidden cost, which huge pages would have shown.
+
+## Beside 0.2.0 and the baseline
+
+Unless a section says otherwise, they were taken on eight cores of a 2.1 GHz Xeon virtual machine whose other cores were busy, so CPU varies by a tenth between equal runs. They are of the `release` profile, and those of the first two sections of commit ae5ff9ea.
+Three figures together are three rounds, in order, in which it took turns with release 0.2.0, which was built with link-time optimisation. No run had a violation. Misses are in bold.
+
+`main.toml` at a third of its size (`--nodes 64 --cells 8 --duration-s 15`), with its data in memory: 40 ms round trips, 5 ms of jitter, 2% loss, and freeloaders. Every publish was acknowledged.
+
+| what | target | measured | 0.2.0 |
+|---|---|---|---|
+| publish p99, ms | 100 | 98, **106**, 98 | 105, 192, 144 |
+| delivery p99, ms | 200 | **235, 235, 237** | 359, 367, 357 |
+| history p99, ms | 200 | 152, 161, 153 | 242, 310, 249 |
+| CPU for a publish with its page and deliveries, ms | half of 0.2.0's | **6.1, 5.7, 5.4** | 6.4, 5.7, 6.3 |
+| packets for the same | | 58, 57, 58 | 52, 52, 52 |
+| bytes | | 35.7 kB | 31.1 kB |
+
+- At 24 nodes, with both running at once on the same cores, it took **0.91, 0.93 and 0.92** of 0.2.0's CPU. With thin link-time optimisation that was 0.90 and 0.88.
+  [The journal](half-the-cpu.md) has the profile, and what keeps it from a half.
+- The further packets are [second copies of reads](../docs/internals/transport.md#congestion-and-second-copies), which a one-core machine does not send.
+- Half of these publishes are relayed, and most at full size. There the simulator gives a history p99 of 191 ms.
+- The publish p99 lies near the step between two round trips and three, so on a machine that is short of CPU it jumps to 135 ms or more.
+
+At full size, commit eced9fe took turns with 0.2.0 for 30 s on an idle 32-core AMD EPYC. On another it took turns with [the baseline](baseline.md), commit 79b7df4, with `--no-adversaries`.
+None had link-time optimisation. Only today's bench stamps its publishes, and its emulated delay takes less CPU than the older ones'.
+
+| what | measured | 0.2.0 | without adversaries | the baseline |
+|---|---|---|---|---|
+| publish p99, ms | **102**, 99, 99 | 111, 99, 99 | 99, 98, 99 | 147, 141, 142 |
+| delivery p99, ms | **261, 258, 261** | 373, 388, 384 | **261, 261, 264** | 178, 176, 177 |
+| history p99, ms | **204, 204, 204** | 276, 274, 277 | **202, 202, 203** | 458, 449, 449 |
+| CPU for a publish, ms | **7.9, 7.4, 7.5** | 8.3, 7.3, 7.5 | 7.2, 6.5, 7.5 | 10.7, 9.4, 10.1 |
+| the largest node, MB | 78, 79, 76 | 54, 55, 56 | 77, 76, 76 | 40, 40, 40 |

@@ -38,3 +38,10 @@ Slices go together only after a quick round, so a slow line still takes one answ
 
 **Not done.** A node's first page of a topic with chapters still takes three rounds: the home, the contents, and the chapter. It cannot be one, since only the home knows where the chapter is.
 It could be two if the home's answer named its open chapters. Later pages take one, or two if a chapter has begun since.
+
+## The sizes of answers
+
+A relayed answer of over 2 KiB is signed by its keeper, and a shorter one has a MAC. An answer has at most 256 KiB of records, and a page about 4 MiB.
+Keepers list a page's keys beyond the records that fit, and the origin fetches up to five further answers at once. So a megabyte takes two round trips.
+
+A node caches 8 MiB of recent pages, so that keepers need not send those records again. Live messages keep a followed topic's page current. The keepers' lists still decide what a page holds, so the cache cannot make it stale.

@@ -55,3 +55,17 @@ Behind a queue of others' making, a node starts only two quiet streams a second.
 And that a pace may grow while nothing fails. In the crowd, failures took 5 s to show, and it had grown sevenfold by then: 88 of 1,024 streams started.
 
 **Not mended.** K71 and K72 still fail their tests. K73 was not run again.
+
+## The paces
+
+Evidence can come for thousands of streams at once, so mending them keeps to a [pace](../crates/mesh/src/streams/budget/pace.rs). It halves twice a second while the network is crowded, and otherwise grows.
+
+| work | slows down when | to at least |
+|---|---|---|
+| a start that a user, a neighbour or a message waits for | most starts are refused for load, or time out on a link with a backlog | two a second |
+| starts of quiet streams, and of those that keep failing | the same, or the usual [backlog](../docs/internals/transport.md#slow-and-silent-peers) is over 150 ms | 16 in 8 s |
+| sweeps of quiet streams, and after a failed read | the same | one in 8 s |
+
+A backlog is the time that packets wait for the CPU at both ends of a link, so jitter adds none. Each awaited start that succeeds at once lets two more go.
+A long line moves faster than that, and failures slow it further. A tip or a new user takes a stream out of the line. One that has waited 5 s says that it is interrupted.
+From a usual backlog of 300 ms the node counts as strained: it skips its checks, and passes no word of deaths on.

@@ -68,3 +68,27 @@ With 70 of 200 simulated nodes cut off from the rest, all 1,900 refusals named u
 
 **Lanes replaced by one queue at the sender.** If credit kept a receiver's queue at a few milliseconds, a fair queue at the sender would protect bystanders, and hot lanes could go. But a machine with
 40 nodes pauses for longer than that at normal load, and a flood's first round trip comes before any grant.
+
+## Credit, the budget and the disk, in detail
+
+While a link has a standing queue, each answer grants between a quarter and five quarters of one new request, which holds the queue short. Two requests a second may always go, and the limit ends after 3 s of calm.
+
+Work goes to the keepers that have granted credit, so one slow keeper's excess goes to a spare. If they are too few for a quorum, none is asked.
+
+Hedges would feed an overload, so hedges and retries share one budget. A request earns a tenth of one, or nothing if it met a queue. A quiet node keeps ten.
+
+| without budget, a request that | does this |
+|---|---|
+| is merely late | waits for its answer, which after 4 s counts as lost |
+| a keeper has not answered for 1 s and eight times its slowness, as when its disk hangs | goes to a spare |
+| was refused for load or debt | ends |
+| was refused otherwise, or met a silent peer | is tried again at doubling intervals |
+
+The disk works first come, first served, so it is handed only enough to keep it busy (`keeper/backlog.rs`). Other writes wait in a queue for each peer, and those take turns as links do.
+A disk whose syncs are slow whatever they cover is handed more, until that lengthens them.
+A queue refuses new publishes once its first has waited 200 ms, and a publish that has waited 1 s is refused. A disk that merely stalls refuses nothing until 32 MiB wait.
+
+The disk is handed 32 reads at a time. The others take turns by class and link, for 2 s at most. [Storage](../docs/internals/storage.md#room) says what happens when it fills.
+
+The user hears the cause that cost the quorum. A request is refused at once if that cause lasts, as a full disk does. For keepers that are down or catching up, it waits 8 s.
+Once one request has waited in vain, later ones for those keepers are refused after two attempts, until one succeeds.

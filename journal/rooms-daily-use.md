@@ -104,3 +104,23 @@ Each had a script that failed against real nodes.
 | `STRASSE` missed `Straße`, and `@田中さん` reached nobody. | NFKD leaves some letters whole, and a name ended only at a space. | A short table; where a script has no spaces, a name may end at any character. |
 
 Left as they are: a `delete` that got `503` and took effect gets `404` at its retry, and `RoomServ` splits words as a shell does, so a search of two words needs quotes.
+
+## A million unread messages
+
+In another benchmark, one user has 200 rooms and a million unread messages of 240 B, with Zipf's law for rooms and for 50,000 words. `rooms.db` takes 1.1 GB, and lies in memory.
+Four nodes of a release build and Chromium share eight Xeon cores. These are the least and the most of five runs.
+
+| | ms |
+|---|---|
+| opening the page, until it shows the rooms, their counts and 50 messages | 176 to 275 |
+| a search for a word, or for your mentions | 5 to 62 |
+| for four words, or a phrase of the three commonest | 35 to 62 |
+| for a phrase of the eight commonest words | 290 to 310, and up to 420 on a busier machine |
+
+```sh
+ledgerpost cluster up --dir /dev/shm/big --nodes 4 --stores 3 --set ledger.allowances=false &
+cd web && npm run bench -- /dev/shm/big fill && npm run bench -- /dev/shm/big time    # about 12 minutes
+```
+
+Reading all of it again from the network takes under three minutes. With 40 ms round trips, a message in a public or a busy private room takes a topic's packets, and
+at most 1.07 times its p99. In a private room that has been quiet for 5 s it takes a round trip more, unless `typing` came first.

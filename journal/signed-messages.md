@@ -88,3 +88,19 @@ gives only what a keeper has reported.
 follow that note: stopping the node causes the retries. A node now remembers when it began to sign, and seals a key or stamp from
 before then in the old form. That undid another rule, that no unsigned record is given live, since such a retry may be the first
 copy that a stream sees.
+
+## The signed bytes
+
+The attestation is the number of steps up that tree (1 byte, at most 4), the origin's Ed25519 signature (64), and 16 bytes for each step:
+
+```text
+hash   = SHA-256(0x00, topic key, the 61 bytes of header, content)
+hash   = SHA-256(0x01, origin[..16], the lesser and then the greater of hash[..16] and the step)   for each step
+signed = "ledgerpost 2 messages", hash
+```
+
+For example, with network id `01…01` and key seed `07…07`, `hello` from `ada` in `general` at time 9 with salt 1 has the id `46a9bb9557ce91e303871894004d0fc2`.
+
+**A network founded by release 0.1.0** has no `"topics": "bound"` in its charter. Its keys stay `derive_key("ledgerpost 1 topic key", name)`, the same on every such network.
+Its history may hold unsigned records of format 1, which are shown as unverified. No other network opens those.
+A node there still writes one to retry a message from before its own upgrade, whose time it keeps in `signs-since`.

@@ -96,3 +96,13 @@ A relay among 6,000 stores took about 1.55 s of CPU to pull the directory and li
 
 So checking listings only when they are needed would gain 0.4 s at most, where the aim of 0.7 s needs over 1.5 s. It would also let a forged listing shift groups until it is found. It was not built, and nor was linking on demand.
 Untried: sorting the saves, whose cache is 512 KiB; and asking for an entry over a link that exists, since by estimate a quarter of a start's handshakes are visits for an introduction.
+
+## The finer rules
+
+| the peer | answers a knock with |
+|---|---|
+| has the keys, whether or not it has noticed the silence | its hello, in the new generation |
+| has restarted, runs 0.4.0, or sees our packets come from a new address, as after a change of NAT | the usual answer. The keys are dropped, and a dial follows. |
+
+A packet of an earlier generation gets a reset with the same offer, so using a link heals it too. A dial knocks with each attempt, and calls only from the third.
+A generation's packets have the full size until one is acknowledged. If none is, the path may have narrowed, and the keys are dropped.

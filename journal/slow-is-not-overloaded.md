@@ -56,3 +56,18 @@ The 312 ms came while builds ran on other cores, and we did not trace it.
 So a true overload by many light origins now makes longer queues. Beside a drowned machine most refusals remain: they are of that machine's own users, or of groups with three keepers there.
 
 **Still open.** A load of over two requests a second that begins only under a foreign queue is cut, since nothing tells it from the cause.
+
+## The finer rules
+
+So a strained gate still passes two requests a second, in bursts of 32, and a quarter more than the load that it carried before the queue. That second part fades if the overload proves real.
+A request that is late on a link with over 100 ms of slowness counts as shed, and uses up a strained gate's burst. A load that has not risen is spared that up to a slowness of 1 s.
+
+Publishes of 4 KiB or more also share a window of bytes, which holds what the line has been seen to carry in a lone publish's time and 400 ms more. So on a slow line they take turns, by user.
+One that takes twice as long as the last to other keepers would explain holds up only its own group. A smaller publish waits only for earlier ones of its connection and topic.
+Reads likewise ask for fewer bytes at once after a late round.
+
+**Streams get no such floor for work in vain** (`client/errands/restraint.rs`). Their reads and watchers draw on a budget when they fail under load, or meet a queue of 400 ms. Once it is spent, a node begins one in ten seconds, and refuses the rest itself. Any that succeed sooner refill it.
+
+A WebSocket whose publishes are refused at the gate is read only ten times a second, and its excess is refused before it is signed. Each [user has a rate](../docs/api.md#users-and-limits) too.
+
+On a slow line that is not declared in `uplink`, the queue is outside the node. The two lower classes then give way by watching their round trips, down to 12 kB a second for each link.

@@ -65,3 +65,16 @@ a channel changes relays at most every 2 s, and between times only reads.
 
 **What is left.** A relay that serves requests well and silently drops deliveries is not caught, since quiet and
 withheld look alike. History stays whole.
+
+## Where a stream begins, tips and crowds, in detail
+
+A new stream gives nothing from before it began. But repair may copy an old message to another keeper, or let it arrive anew, and that is reported. So if such a message has not come from its publisher,
+the subscriber asks all keepers when they got it. It is left out if one had it all along, and none has had a retry.
+
+They send *tips*: the starts of the ids that they have stored lately. One tip covers all of a link's topics.
+
+An idle node sends a tip at once. A busy one lets it wait for another frame, for at most 24 s. A tip is not signed, and only makes a subscriber sweep if the message still fails to come.
+
+Tips stop while a subscriber's entry is dead unnoticed. That link is tested after 40 s of silence, so a root can then hold a message back for up to a minute.
+
+A store takes every newcomer, and a second later sends those that are too many on to its children. So 372 subscribers are within three links of a home.

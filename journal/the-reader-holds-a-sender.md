@@ -67,3 +67,12 @@ A model that had not written it ran 11 real nodes with 24 senders, 27 readers, 2
 | the worst delay of a reader that reconnects | 56 and 41 s | 22 and 29 s |
 
 So the hold does end the swaps, and is worth mending. By reading, `on_again` miscounts after a reordering, the limits on memory release all senders unproven, and a sender with a slow clock can pause the others for a second.
+
+## The finer rules
+
+A read counts once three keepers of each part have answered. No wait ends without proof, and after 3 s the stream says that it is interrupted.
+A late predecessor is most likely on its way. So a node's live streams read at once only [now and then](../crates/mesh/src/order/proof.rs), and otherwise after 8 to 10 s. Once such reads take over a second, or 250 ms in a busy topic, the node makes ever fewer, down to one in 10 s.
+
+Release 0.4.0 heeds a predecessor only across chapters, or as a *straggler*: a message that a spare took in a home's place. Its keepers drop the envelope of what they carry home, so beside them a late message with none waits for a read, if its topic has chapters. For its readers the origin still names those by their keys, and holds a connection's [first tries](../docs/api.md#stamps) back while earlier ones are under way.
+
+Keepers take tries within 5 s for one, so the origin holds a retry back for that long. It also says that it is a retry, since the failed try may have come late. A cursor leaves a message out only if a keeper dates the try that it has passed, and no later one is listed.

@@ -60,3 +60,18 @@ Now the least useful is chosen first, and the newcomer waits if that one may not
 In the first 12 s about 3% of publishes took three hops, and nearly every failed try went through a neighbour that had never served. The likely cause is a node whose two entries in a cell are both freeloaders,
 which the ledger, now that it probes less, does not convict, so no third is sought. That is not shown. Two remedies left the p99 of a 30 s run at 133 ms, and were dropped: not counting an entry that has only failed, and a penalty
 for never having served that exceeds the noise.
+
+## Finding entries, and the limits on links
+
+To find entries, a node asks a store of the other cell, which names the nodes of its cell in turn. The node tests each entry with an empty read, and replaces one that fails three times.
+
+Each kind of peer has its own limit, so a flood of one kind cannot displace another.
+
+| the peer is | most links |
+|---|---|
+| a keeper of our cell | all |
+| a node of a cell whose topics this store keeps | 4,096 |
+| an entry | 4 for each cell, and 32 more |
+| on a *shortcut*, which carries only a store's streams | 64 dialed, 2,048 accepted |
+| a visiting member, which is given no work | 64 |
+| a stranger | 32 |

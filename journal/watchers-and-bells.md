@@ -98,3 +98,28 @@ Five stores took 12,000 watchers, and then one lost power and two their disks, i
 - Each store's flag is a record of its own in the directory, beside its listing. A store that joins sends both together, since a second wave of gossip cost each relay half as many frames again.
 - A full store takes no watcher, nor does one where the operator's allowance is spent.
 - Witnesses keep their state, since streams with a feed are as they were. Nor is a crowd with a feed paced when its root dies.
+
+## The finer rules
+
+A watcher is an 85-byte [record](../docs/internals/protocol.md#records) of its listener's, paid for as any publish. Its topic's id is the first 8 bytes of the real one, and `watchers`, so it has the same keepers.
+Its body is not sealed: the rest of the real id, and 8 bytes of the ids of two of the listener's entries.
+
+A stop lasts until the listener watches or reads the topic forwards, or the keeper forgets it.
+
+| when | a keeper rings |
+|---|---|
+| a message is published there, or copied, unless it is [settled](../docs/internals/replication.md#settled-copies) and an hour old | each armed watcher of the topic, 2,000 a second |
+| a [pointer](../docs/internals/chapters.md) arrives | those of the topic and of its contents |
+| a bell is unanswered | again after 1, 2 and 4 s, and then every 8 s. After two minutes it waits a sixteenth of the silence, up to ten minutes. It gives up after a day. |
+| the listener links to it or reads there | those again, at once |
+| it starts | for all that arrived in the ten minutes up to its last arrival |
+| repair brings a watcher | that one, if the topic has had a message lately |
+| most keepers of a group have been out of its reach for 30 s, unlike its other fellows | all watchers there, once. Their reads fail, so their streams say that they are held up. |
+
+| what | limit | beyond it |
+|---|---|---|
+| watchers in memory | about 500,000 | Those of the quietest topics are read again at their next message. |
+| the same, of one topic | about 130,000 | They are read for each message, and a stop is not remembered. |
+| topics whose watchers wait to be read | 4,096 | The log is searched later for what has arrived meanwhile. |
+| unanswered bells | 262,144 | The listener with the most gets one bell that stands for all its topics there. |
+| listeners that have any | 65,536 | The one that has been silent longest gets no more repeats. |

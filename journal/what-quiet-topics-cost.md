@@ -28,3 +28,21 @@ Most of the 11 are receipts that acknowledge a lone delivery, and would otherwis
 An entry that sends tips now gets no beat, which by arithmetic saves one or two packets, and was not measured.
 
 A relayed page needs ten packets and its records, and a delivery one packet and some 0.4 acknowledgements. So 75 is out of reach without fewer keepers in a read, or a longer wait for deliveries.
+
+## The finer rules
+
+| a topic | when |
+|---|---|
+| begins with a watcher and a read | it has had no message for ten minutes |
+| gets a feed | a second message comes within ten minutes, or eight bells bring none, or its backlog is long. If that feed fails to start, it is dropped. |
+| has a feed in place of a watcher | it cannot be watched: a keeper is too old to ring, the group has under five stores, the node is a stranger, or the watcher is refused |
+| loses its feed | after ten minutes with no message |
+| is read with no bell | in turn with the others, one a minute, and each within six hours. Also after ten minutes out of reach, and when its watcher is renewed each week. |
+
+A node saves which watchers it has placed. After a restart it reads each topic once, from its user's cursor, since its disk may be older than its last answer to a bell.
+
+Bells come through the stores of the node's own cell. It tries a link to them that has been silent for 10 s, but only one every 1.5 s, or every 6 s among many stores. For each that fails it tries eight more.
+A quiet stream is interrupted while three of its keepers are out of reach, or a third of those stores are, or the node is refused for debt.
+If its keepers are in another cell, and the node reaches most of the network, it hears of that from a keeper [after 30 s](../docs/internals/bells.md#bells-and-answers). If all five are cut off, the nodes of their cell [tell their neighbours](../crates/mesh/src/streams/quiet/orphans.rs), and it reads.
+
+A cursor [expires](../docs/internals/protocol.md#cursors) with time. So a check that follows 20 quiet minutes, or a sixteenth of the retention if that is less, gives the user a new cursor with no message.
