@@ -1333,6 +1333,7 @@ paths:
               required: [account]
               properties:
                 account: { type: string }
+                keep: { type: boolean, description: "Leave it on the node that exported it too." }
       responses:
         "200":
           description: It is done.
@@ -1846,7 +1847,7 @@ components:
           node: { $ref: "#/components/schemas/NodeId" }
           url: { type: string }
     MessageId: { type: string, pattern: "^[0-9a-f]{32}$" }
-    Cursor: { type: string, pattern: "^[A-Za-z0-9_.-]+$", description: Opaque. Any node accepts it. }
+    Cursor: { type: string, pattern: "^[A-Za-z0-9_.~-]+$", description: Opaque. Any node accepts it. }
     Time: { type: string, format: date-time }
     Count: { type: integer, minimum: 0 }
     Counts: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }

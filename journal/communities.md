@@ -61,3 +61,21 @@ published the joins of 48,000 more, four in a publish. Real ones take a publish 
 The node of the 2,000 took 202 MB, and one with a single member 124 MB. Joins through one node slowed from 320 a second to 160 as its members rose to 2,000, since each change of a room visits them all.
 
 A real 0.4.0 showed every labelled post, a file among them, and imported an account with a channel's level. Once upgraded, it had each message in its channel and thread.
+
+## The finer rules
+
+| rule | the sender gets | `folded` |
+|---|---|---|
+| `entry: approval`. All who are there as it is set are approved, but the `recent` ones. Only a removal or an `undo` ends an approval, and a moderator's invitation is one. | `403` | `unapproved`, for their earlier messages too, until they are approved or the entry is `open` |
+| `entry: closed`. The same, and the link admits only those who are approved. | `403` at `join` | the same |
+| a timeout, of up to 28 days | `403` | `timeout`, also after it has ended |
+| `slow_mode`: up to an hour between two messages of one member. Their node forgets the last at a restart. | `429` | `slow_mode`, under half that time |
+| `max_mentions`: 1 to 50 in a message | `400` | `mentions` |
+| a channel for `announcements`, or one that is `closed`, to moderators too | `403` | `announcements`, `closed` |
+| a channel that the node does not know of yet, or whose making was undone | `404` | `no_channel`, and it is in no channel's page |
+
+`recent` silences nobody who is approved already: ban those. If there are any, the call gets `400`, unless it ends an `open` entry and silences somebody else.
+
+Only approval folds messages from before the rule. Changes that cross all hold, unless they are of the same rule.
+
+Any member can `report` a message, and have 20 reports open. The latest 1,000 count, and 250 of one member's, those of purged messages among them. One ends when its message goes, or by `dismiss`, after which the same report gets `400`. Moderators see their number in `me`, and get a notice in IRC.

@@ -25,7 +25,7 @@ A tail counts only while its room's number and revision are those that it last s
 
 ## What each gains
 
-[The manual](../docs/rooms.md#speed) has three rounds against 0.4.0. These are single runs in rooms of ten, on four cores of a machine whose load average was about 60, where a signature took 25 µs.
+[The manual](../docs/performance.md#rooms) has three rounds against 0.4.0. These are single runs in rooms of ten, on four cores of a machine whose load average was about 60, where a signature took 25 µs.
 
 | step | messages a second | µs on the rooms' thread | kB written |
 |---|---|---|---|

@@ -72,3 +72,34 @@ Thirty messages that were sent together came back as twenty. `server-time` has m
 | **finish the millisecond** | passes the limit, which the standard allows for messages tagged as context |
 
 Queries by `msgid` keep the exact limit. `TARGETS` can still end between two channels whose last messages share a millisecond.
+
+## The finer rules
+
+In a joined channel, the echo also waits until all that came before it has been shown. If the channel is held up, or takes 8 s, the echo goes ahead after a `NOTICE` that says so.
+
+A refusal's code is the API's in capitals: `INVALID`, `FORBIDDEN`, `THROTTLED`, `OVER_QUOTA`, `OVERLOADED` or
+`UNAVAILABLE`. After either of the last two, or if the text says so, the message may still have been stored, and sending it
+again makes a second one. If it appears in a joined channel, a `NOTICE` says so. A client that has none of `standard-replies`, `labeled-response`,
+`echo-message` and `draft/chathistory` gets a numeric instead: 404 for a message, 437 for a `JOIN`
+and otherwise 400.
+
+An action is stored as `/me waves`. A `NOTICE` to a `#` channel is stored, and shown, as an ordinary message. Other
+CTCP is refused, as is a line that is over 512 bytes or not UTF-8. One that goes on for 128 KiB ends the connection.
+
+| a payload with | is shown as |
+|---|---|
+| line breaks, or more than a line's worth | several `PRIVMSG` lines, without the blank ones. Only the first has the message's `msgid`. |
+| more than 50 lines | the first 50, then `[N more bytes]` |
+| control characters, other than tab and IRC's formatting | `?` for each, so it can hold no CTCP request or terminal escape |
+| bytes that are not UTF-8 | `[N bytes of binary data]` |
+| no text | `[empty]` |
+
+An answer shorter than the limit means that there is no more. A timestamp names a whole millisecond, so
+an answer to `*` or to a timestamp never ends inside one; messages past the limit are tagged `draft/chathistory-context`. Messages of
+a blocked node are read past, and count in the user's quota.
+
+History is ordered by the senders' clocks. So a message can be stored after the last one that you saw, and yet sort before it.
+`AFTER` and `LATEST` give such *late* messages first, as context, if you name that last message by its `msgid` or its time. Drop those that you already have by `msgid`.
+A time may mean any message of its millisecond, so all but the first of those come as context too. You may page on from the last message of each answer, whether you have joined or not.
+
+You can get repeats: up to 15 s of them after the node crashes, some 20 s just after a store has failed, and when you name an echo or a message from long before you left.

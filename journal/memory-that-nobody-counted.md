@@ -30,3 +30,15 @@ A tester of this fix found that a subscription which goes quiet keeps its charge
 as `overloaded`. Nothing is lost, and closing some ends it. The core now visits each stream once a minute, and moves what is old to [an archive](a-late-retry.md#later-than-a-retry) that the node bounds.
 When a stream gets [a cursor for its quiet](expired-on-a-quiet-topic.md), the gateway drops its charge (`a_resumed_stream_that_has_long_been_quiet_is_charged_nothing`, `idle_streams_keep_only_their_archives…`).
 Under a retention of less than four hours, that comes some minutes before the memory is free.
+
+## The limits in detail
+
+| limit | by default | past it |
+|---|---|---|
+| memory of resumed subscriptions: up to 280 B for each recent message until they [share a stream](../docs/internals/architecture.md#one-resume), and from then on 32 B for each that came before | 32 MiB | the subscription ends with `overloaded`, and can resume |
+
+A user, the admin too, gets more connections, subscriptions or memory only while holding less than is left free, and the last
+eighth is for those who hold little. If slow clients leave less than a quarter of a kind of memory, the user who holds most loses their
+slow connections: those that are behind in reading, or are in the middle of a long request. They are closed with no answer.
+
+On a full node, a connection that has shown no token for half a second makes way, from the address that has most. In a flood of thousands it gets less time.

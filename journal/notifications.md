@@ -85,3 +85,12 @@ Ten rules were taken out one by one, to see a test fail for each. None failed wi
 A filtering resolver in `reqwest` 0.13 would do for addresses, redirects and proxies, with a second check for literal addresses, which skip the resolver. But hyper skips any number of interim heads, and `reqwest` has no limit on them, no hook for them,
 and a connection type that cannot be wrapped. Against a local server that sends `100 Continue` without end, one request of a release build read 340 MB and took 3.4 s of CPU, all that a busy machine gave it, until its timeout of 10 s.
 Today's sender stops at 64 KiB, which `endless_continues` demands. So it stays: about 70 lines that join hyper and rustls.
+
+## The limits in detail
+
+| limit | past it |
+|---|---|
+| 32 subscriptions an account, and 4 for a token with limits | `400 invalid` |
+| 20 notifications a second for an account, after a burst of 200 | they wait |
+| 8 requests under way for an account, and 96 for the node. Receivers that were slow or failed last time share 32 more. A third of each is kept for accounts that have none under way. | they wait. A request with no answer after 1 s counts only for its account, while the node has [files to spare](../docs/configuration.md#api). |
+| the user's read quota, in which each try counts | they are dropped |

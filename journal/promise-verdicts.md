@@ -21,7 +21,7 @@ Several runs shared eight cores at a time. The host's load was 30 to 230 on 32 c
 | P26 | **open**: once on 423c60eb, and not traced | In `tools.check local`, a stream resumed through the freeloader from a cursor that was 150 s old, and heard `expired` under a retention of 30 days. Five seconds before, the one store that asks for 10 s had restarted on a damaged disk. Seven trials with honest readers did not repeat it, nor did those faults on eced9fe1. |
 | P72 | **open** on eced9fe1, as the README says | With a retention of 60 s, cursors that were older than that and had missed nothing heard `expired`. That came to all 15 that were taken just after their last message, and to all 15 others after two keepers refilled. |
 | P89 | **open** on eced9fe1 | "Over a day old" goes by wall clocks. So a node sends no notification of a new message if its own clock is days ahead, jumps so while one waits, or the message was dated days behind. Two runs with such clocks missed 111 and 50. The messages were in their rooms. |
-| P46 | **open** on eced9fe1 | `tools.check local --seed 8420101 --faults wild_clocks kill_all_and_empty_one damaged_disk all_clocks_wild pause destroy` fails "service recovers": 64 of 58,658 calm publishes were refused. The first said "an earlier try had a wrong time". [The API](../docs/api.md#if-the-nodes-clock-is-wrong) describes that refusal, but the promise of 99.9% makes no exception for it. |
+| P46 | **open** on eced9fe1 | `tools.check local --seed 8420101 --faults wild_clocks kill_all_and_empty_one damaged_disk all_clocks_wild pause destroy` fails "service recovers": 64 of 58,658 calm publishes were refused. The first said "an earlier try had a wrong time". [The API](../docs/api.md#retries) describes that refusal, but the promise of 99.9% makes no exception for it. |
 | P4, P77, P78 | mended by 49592ae2 and 793476fd | All clocks were 40 days ahead for 70 s. Every member's node then served the room without its earlier messages, even after a restart. Clocks that were behind lost what was sent meanwhile. Under load, deleted messages came back too. Topics were whole. |
 | P77, P80 | [mended](numbers-given-twice.md) by 423c60eb | One node's clock was two minutes ahead for 3 s, and then it lost power. `updates` skipped 10 of 46 messages, and did not say `rebuilt`. |
 | P77 | partly mended by 49592ae2 | A room's retry got an earlier time once its node's clock was set back by minutes. It still does after a step of over a day, for which the promise now makes an exception. |

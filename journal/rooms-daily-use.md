@@ -124,3 +124,19 @@ cd web && npm run bench -- /dev/shm/big fill && npm run bench -- /dev/shm/big ti
 
 Reading all of it again from the network takes under three minutes. With 40 ms round trips, a message in a public or a busy private room takes a topic's packets, and
 at most 1.07 times its p99. In a private room that has been quiet for 5 s it takes a round trip more, unless `typing` came first.
+
+## The finer rules of marks, mentions and files
+
+| feature | how it works |
+|---|---|
+| unread | Others' messages after your read mark are unread, and are counted up to 999 a room. All your devices share the mark. It starts where you joined, or at the start of a direct room, and only moves forwards. Sending does not move it, and a read-only token cannot. |
+| mentions | `@Ada`, `@Ada_Lovelace` or `@ada.lovelace` reaches everybody of that name, and `@Ada-1f2e3d4c` or `Ada\|1f2e3d4c` one account. So does a user's name from a sign-up, on their node. There, an account also answers to its user's name, in the messages since the two have differed. Its last eight former names count in the messages from before each change. A reply mentions the author whom it answers. The first 50 of a message count. |
+
+An edit or a reaction is one publish, like a message. Removing somebody voids those of theirs that the remover had not seen, and a purge takes them all.
+
+| subject | rule |
+|---|---|
+| quota | A file that does not fit in what is left is refused at its first piece, and costs nothing. Each piece counts as published, even if its file is never sent, and as read for whoever fetches it. A full piece does not count in the user's rate. |
+| chat comes first | A node has at most 64 pieces under way in each direction, and fewer once they meet a queue of 25 ms. Users take turns. A piece that has waited 3 s gets `503`, and its user keeps their place. Clients give up once a round of turns takes a minute. |
+| slow lines | A message can wait for the three copies of a piece, which take 1.7 s at 1 Mbit/s. That files need an uplink of 0.6 Mbit/s is a [known issue](../README.md#known-issues). |
+| preview | A preview is one more piece, a JPEG that the sender makes. The chat page makes one, and shows those of up to 960 pixels a side. |

@@ -56,3 +56,27 @@ Each has a test that failed first.
 | One who logged in while `rooms.db` was read again got all history as live lines. | It is all news to a fresh cursor. | What they had read is left out. Unread messages still come. |
 | Leaving a private room gave a `KICK`. | A leave publishes one's own removal a round trip before the room goes off the list, and that looked like any removal. | `me` says `left` meanwhile. Hiding the room would have left nothing to retry after a leave that failed halfway. |
 | One who rejoined after 2,000 messages got them as live lines. | They came after the join, as a slow clock's new message would. | What comes while a room catches up goes by its time. |
+
+## The finer rules
+
+RoomServ takes a text of several words in quotation marks: `edit &garden-1f2e3d4c MSGID "see #general"`. They count only around a whole text, and the only escape is `\"`.
+
+A command takes one room and one nick, and gets 407 for those in a list. A room also answers to its earlier names, and a direct room with somebody of another node to their earlier nicks.
+
+At login, commands about rooms wait until the node has loaded them. If it cannot, RoomServ says why. Those commands are then refused with that cause, `LIST` and a bare `INVITE` with `263`, and `TARGETS` comes after `WARN CHATHISTORY INCOMPLETE *`.
+Once the rooms are back, a notice names each in which you may have missed messages.
+
+Others' changes come from the server, since it does not tell who made them, and a deletion in a direct room from the other nick. A reason for a `KICK` or a `REDACT` is not kept.
+One who leaves or is removed is seen to `PART`. With over 250 members and bans, others' comings, goings and modes are not shown: ask with `NAMES`.
+
+| this | comes as |
+|---|---|
+| a reply | `(re Ada: “who has the key?”) I do`. With `draft/message-redaction` the quote is a line of its own, and an edit has none. |
+| an edit | a new line, with the time of the room's last message: `(edited) I do, until Friday` |
+| a reaction | an action, with that time too: `reacted 👍 to Ada: “who has the key?”` |
+| a file | `(file: plan.pdf, 1.2 MB, at /#message=ROOM.MESSAGE) the plan`. Open that path at your node. |
+| a message in a thread, or of a bot | `(thread 1f2e3d4c) (via CI) it has passed` |
+| a mention of you | your nick in brackets at the end, for your client to highlight |
+
+In a room, each line has its own `msgid`. A deletion brings a `REDACT` for every line of the message, of its edits and of the reactions that quote it, and for its quotes in replies.
+Some may name lines that you were never shown.

@@ -87,3 +87,33 @@ is now [kept in the network too](rooms-three-wrong-answers.md).
 | floods of a log | Each batch of changes judges the whole room again, on the one thread. Records that need no right are bounded at 64 MB a room, which no test reaches. Those of a modified moderator, or of a link's holder, are bounded only by their quota. |
 | large rooms | The list of a public room's members is in memory, and is sorted for each call of `members`. Grants and removals are never forgotten. |
 | search | A phrase of many very common words reads all their entries, and can miss 300 ms. See [daily use](rooms-daily-use.md). |
+
+## The finer rules of accounts, updates and files on disk
+
+- **Devices.** A user can make up to 32 more tokens, which share their rate and quota. Each costs 512 bytes of the quota for publishing, and 16 for each room that any of their tokens is limited to. The node keeps them for good, so a user can add 4 MiB of devices and subscriptions at once, and then 1 MB a day. A token can be read-only, can expire, or can be limited to some rooms, which also keeps it out of
+- **Moving.** `export` gives a secret text. `import` it as a user of another node, and you are the same person in the same rooms. The node that exported it then erases the key,
+  as soon as it hears, and gives you an empty account. With `keep` it goes on serving you too, as it does if either node runs 0.4.0. Importing your own account adds what is newer in the export.
+  A key cannot be changed, and stays in the old operator's backups. Siblings can derive that of an account which they made.
+  An export of 0.3.0 or before has no dates, so the network's backup of the account overrules it. `import` answers with a `warning` that gives the export's name and whom it ignores.
+
+A message, an invitation or a short account id gets `404` only once the node has asked the network for it. Deleting one twice succeeds.
+
+The exception is an answer that says `rebuilt`. The node has then lost `rooms.db` or its last writes to it, or has read a room again that you had left.
+Drop repeats by `id`, or take a new cursor from `me`. Positions have changed, so load your pages again.
+After losing the file, a node refuses an older cursor with `503` until it has read your rooms, and then gives all since a day before you joined them.
+After losing only its last writes, it gives all again if one of your rooms has had a change undone.
+
+An account has at most 1,000 rooms and keeps 200 invitations. Past that, ignored and answered ones go first, and then those of whoever has sent most. If each sender has only one, new ones wait until half are answered. What the node reads for a room counts in its members' quotas, and so does what it shows them. A read that a call needs counts for its caller alone, even if the call is refused.
+
+If a page of `rooms.db` is damaged or lies on a bad sector, the node renames the file to `rooms.db.damaged-…` and makes a new one, at most once an hour. Its status has a warning for that hour.
+It keeps the read marks, unless they are what is damaged. A read that fails for a while only pauses rooms.
+
+After a lost `rooms.db` or an `import`, a read mark goes to just before the first message that you had not read, in the new order. It can go further back if several messages had yet to
+reach the old node when the mark was saved, or if those of the days before it have begun to expire.
+
+The network keeps a sealed *backup* of each account's names, rooms, notification levels and ignored people. So an old `accounts.db`, or an old export, gains what has changed since.
+Every node that has the account follows it.
+Until the node has read it, `me` says `catching_up`, a room that it does not know gets `503`, and `updates` with a cursor waits. Invitations that were answered since come again.
+
+Each room has a *log*, a topic for its changes, and a topic for its messages. Each account has an *inbox* and a backup. No name in the API for topics reaches
+these. [`crates/rooms`](../crates/rooms/src/lib.rs) has the records and the rules.

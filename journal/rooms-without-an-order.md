@@ -103,3 +103,18 @@ Each of these rules was taken out in turn, to see the tests fail:
 | voiding what a removal does not name | 5 | 3 |
 | renewal | 3 | 3 |
 | closing links at a removal | 1 | 1 |
+
+## The finer rules of races
+
+An invitation or a request reaches its account on any node, and waits there for the retention. In a private room, a removal that ends or voids it withdraws it, and undoing that renews it. If the remover's node fails to, another moderator's does within a minute.
+
+One who is removed from a public room can join again, and one who is banned cannot, though a modified node can still read it. A removal from
+a private room moves it to a new secret topic, and closes its links. An `undo` opens none, and brings back nobody who has left since. If a removal that crosses a leave does so, any moderator's node removes that person again within seconds.
+
+A promotion to the remover's rank at the same moment beats the removal, though, even once that role has ended. An invitation or a promotion overrules every earlier removal and leave.
+
+A join by link that races the link's closing either holds or is refused, with `403`, or `503` while that is undecided. A removal that fails may leave the links unusable: retry it, and make new ones.
+
+Except in a direct room, a send is acknowledged only after a whole read of the room's changes that began within the last 5 s. So it is refused whenever whole pages are, and past the quota for reading.
+After a start, a send also waits until the node has read the room's messages, unless you have just joined.
+A private message waits for the read of the changes, which `typing` starts early. A public one leaves beside it, and gets `403` if a removal or a purge turns out to void it.

@@ -84,3 +84,13 @@ Each start reads all that the topics hold. The 100,000 users were made in minute
 - `lost_revocations_keep_users_out`. A sibling could vouch for a node that cannot read the log, but a single node has none, and its disk cannot show that it is the latest.
 - `lost_sign_up_burns_link`. A second try with the same name could replace a user whose token has never been used. But that token may have been delivered, and whoever has the link could then end it.
 - `forgotten_log_revives_access --keyless`. That backup has `known-stores` and no data folder, which could mark it as restored. This would pass the test, and not if the data folder were restored too. It is the kind of guess that the log has replaced.
+
+## Crossed removals, and the check
+
+A node that says that it lacks the new secret needs `sibling add` with the new file. That happens if it joined during a removal, if two removals crossed, or if a removed node has forged one.
+Of two nodes that remove each other, at least one stops admitting users. After crossed removals, run `user confirm` on one node that is to stay, add the others again with its secret, and check `sibling list`.
+
+Each sibling reads every room of every account, so three take three times the reading of one. It also reads the log four times a minute.
+
+`python3 -m tools.check.siblings BINARY` has three siblings killed, paused, cut off, restored from an old backup and wiped, each in turn, while their users send and read.
+It demands that no call takes over 5 s, that no message or notification is lost, that no message is doubled, and that no revoked token works. With `--users 100000` it demands that they start within 30 s, which took 3 to 7 s on four cores, for users without accounts.

@@ -48,3 +48,17 @@ copy is not taken as the acknowledgement, since it does not prove three copies. 
 
 Growth is taken link by link, because a sum over links falls when a peer is forgotten. The lag has a merit: every figure on
 the chart is one that the neighbour signed. The demo shortens the interval to 2 s, or its chart would be empty for a minute.
+
+## The finer rules
+
+Live messages stand as they came, and after a reload in the order of history. A direct room warns for as long as the other person has not accepted, or has left.
+A topic recovers by itself, and fills in what it missed. A line marks where messages may have expired meanwhile.
+A message shows its first 2,000 characters until you press *Show all*, and at most 30 combining marks on one letter. Only `http` and `https` addresses become links.
+
+A room shows Markdown: `**bold**`, `_italics_`, `~~struck~~`, `` `code` ``, fenced blocks, quotes, lists and `[label](../docs/address)`, with the host beside the label. HTML, images and headings stay text.
+An account's id stands beside a name only if that looks like another's which the page has seen, or has Cyrillic or Greek letters that pass for Latin ones. A click on any name shows it.
+
+**Only what has been on the screen counts as read,** so nothing in a hidden tab or behind a menu does. *New ↑* leads to what you have not seen, and *New ↓* skips it.
+A topic counts up to 1,000 such messages, or about 50 from while the page was closed.
+
+A page that finds its token revoked clears the same, without asking. Its unsent messages stay on the screen until it is closed.

@@ -1,4 +1,4 @@
-"""Every client must tell a write that may be stored from one that is not, and store it once (clients.md, web.md).
+"""Every client must tell a write that may be stored from one that is not, and store it once (clients.md).
 
 One table of faults meets Python, TypeScript and the command line, in a topic and in a room. A proxy loses the answer to the
 write and stays down, or comes back, or is down from the start. With --control it loses nothing. It needs `npm ci` in web/.

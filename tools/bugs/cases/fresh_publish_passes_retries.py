@@ -1,4 +1,4 @@
-"""Live readers "can see two messages swapped only if both were in flight when the first failed" (web.md, Order and retries).
+"""Live readers "can see two messages swapped only if both were in flight when the first failed" (clients.md, Order and retries).
 
 A TypeScript client publishes about 300 short messages a second for 30 s, at 200 ms and 2% loss. No node fails. That is more than one
 bundle a round trip, so the node refuses those that have waited 4 s. Their retries wait no turn, and messages that were first sent

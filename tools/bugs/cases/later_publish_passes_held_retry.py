@@ -1,4 +1,4 @@
-"""Live readers "can see two messages swapped only if both were in flight when the first failed" (web.md, Order and retries).
+"""Live readers "can see two messages swapped only if both were in flight when the first failed" (clients.md, Order and retries).
 
 Three stores, and no loss. One's disk hangs. A TypeScript client publishes 1. After 7 s its relay is cut off, and it publishes 2.
 They fail some seconds apart, and both faults end.

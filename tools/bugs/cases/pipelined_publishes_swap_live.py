@@ -1,5 +1,5 @@
 """Of publishes that do not wait for each other, "live readers can see two messages swapped only if both were in flight when the first
-failed" (web.md, Order and retries).
+failed" (clients.md, Order and retries).
 
 A TypeScript client publishes 1500 messages, 10 ms apart, at 40 ms and 2% loss. None fails, and none is retried. A reader on another node gets
 some of them swapped. With --control no packet is lost. It needs `npm ci` in web/.

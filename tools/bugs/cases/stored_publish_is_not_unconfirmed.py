@@ -1,4 +1,4 @@
-"""A publish that may be stored must fail with `unconfirmed`, or in Rust with `unavailable` (web.md, Order and retries).
+"""A publish that may be stored must fail with `unconfirmed`, or in Rust with `unavailable` (clients.md, Order and retries).
 
 The receipt is lost, and the node then stays out of reach until the client's patience ends. TypeScript says `disconnected`, "the node
 cannot be reached", word for word as for a message that never left (`report` in web/src/client/outbox.ts). `ledgerpost publish` says "cannot

@@ -1,4 +1,4 @@
-"""After an outage, the TypeScript client must publish again (web.md, Order and retries).
+"""After an outage, the TypeScript client must publish again (clients.md, Order and retries).
 
 A program publishes twice a second with the default patience of 30 s, and loses its connection for 35 s. Another user
 writes to the topic with stamps 0.3 s ahead (api.md allows 2 s), and stops 10 s after the outage. From then on every publish fails

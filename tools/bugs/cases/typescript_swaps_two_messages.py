@@ -1,4 +1,4 @@
-"""History must have the TypeScript client's messages in the order of the calls, also across a lost connection (web.md).
+"""History must have the TypeScript client's messages in the order of the calls, also across a lost connection (clients.md).
 
 Another user's last message is 1.5 s ahead (api.md allows 2 s). Two publishes are in flight. The first is told the topic's time,
 and the connection breaks before the second is answered. `onFailure` in web/src/client/outbox.ts has dropped the first one's stamp
