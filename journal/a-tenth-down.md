@@ -44,3 +44,18 @@ It also makes B, C, D and E wait for A after a power cut, which they need not to
 
 After power cuts, 1.2% are refused with *four* keepers running: two have returned in doubt, two are whole, and the fifth is away. If one of the two in doubt was excused, the whole ones hold everything, and the group could go on.
 But an excuse ends with the life that it names. It would have to last until its keeper has been ready in that span and three fellows have saved that. Rounds are counted for a store and not for a span, so that needs a new design, and a model first.
+
+## The figures with a tenth down
+
+[This simulation](../crates/sim/examples/outages.rs) keeps four of 40 stores down. Every 45 s a random one returns just as another goes.
+Each row is 108,000 publishes and as many whole pages, at 40 ms round trips and 2% loss.
+
+| how stores go | publishes refused | whole pages refused |
+|---|---|---|
+| crashed or stopped | 0.96% | 0.98% |
+| the same, with every outage 3 minutes long | 1.03% | 1.15% |
+| as in the first row, but the next goes 15 s after a return | 0.65% | 0.65% |
+| rebooted after `mark-stopped` | 1.5% | 1.5% |
+| power cuts | 2.9% | 2.9% |
+
+Groups with three keepers down explain 0.4 to 0.5 points of each figure. The rest comes when one of the three is back, and the group [still has to wait](a-tenth-down.md) for another.

@@ -89,3 +89,36 @@ In the simulator two and four homes follow within 60 s, in eight seeds of eight.
 
 Fellows that talk through a neighbour [came later](tunnels.md). Hole punching did not.
 A store behind a carrier's NAT would have to keep a mapping alive for each of about 1,250 clients. At one packet in 25 s that is 50 a second, where an idle store now sends half a frame.
+
+## The finer rules
+
+Those stores are its *observers*. Each calls from a port that the node has never sent to. So its token gets past a router or a firewall only if a stranger's dial would, whatever links are open.
+A store without `address` first tries its present address, then the IP address that observers see with the port of `listen`, and then exactly what they see.
+
+An address is open if most observers get through, and at least two if the network has two other operators. An observer that is silent or behind the same router does not count.
+With too few observers no address counts as open, though one is enough for a warning.
+
+The test runs every 10 minutes, when you run `doctor`, and 2 s after a start, a change of name or the loss of an observer's link.
+A store that fails tries again within 30 s, and so does any node for ten minutes after a change.
+
+The result shows as `address` in the status, in the health check's warning, in `doctor` and the log, and as the metric `ledgerpost_address_reachable`, which has an alert.
+
+An observer answers each member once a second, with one packet of 14 bytes to each address. For a peer from outside, it sends none to a private or loopback address.
+
+### A change
+
+A new outside address ends a node's links. A store notices that at its next heartbeat, or after 15 s of silence, and dials again.
+It then runs the test, tells every neighbour, and signs its new address into the directory. That takes about 10 s. The store keeps its topics, so nothing has to be copied.
+Other nodes accept 16 such changes from a store at once, and then one a minute.
+
+Stores that move at the same time lose each other. Each then asks an observer that it still has where it sees the others, and dials them there.
+
+### Several addresses
+
+A node dials a store's main address, and sends a small [knock](../docs/internals/transport.md#making-a-link) to its others. It dials one of those only if that has answered and the main one has not.
+
+Many routers do not turn packets back to their own outside address. So two stores with one public IP address each list their local address too, by themselves. Only nodes behind the same router try it.
+
+A node that cannot link to a keeper sends its work there through a neighbour. Its health check asks the other keepers before it calls that keeper down.
+
+- A store that moves while it can reach only one of the other operators' stores warns, and follows that one's word after a minute or two, unless another store has that IP address. So that one can give it a false address until a second is up. If all stores move at once, none finds another: give one a name, and put that in `bootstrap`.

@@ -130,3 +130,24 @@ These are older:
 | 100 MB for a month of 50 s, and a flood | the busiest node sends 80 and 73 MB, and 19 MB in the first fifth |
 | 10 sybils, and 10,000, at 1,000 requests/s | 296 requests served; 328 and 350 in two runs. In those two the machine was so loaded that only 90% and 99.5% of honest publishes were acknowledged |
 | `workloads/takers.toml`: a taker and a minimal server | 0.09% of the work in the last third. With 5 GB a month in place of 2, their gifts lasted into that third, and they had 19% |
+
+## The finer rules
+
+**The gift** shrinks at each node as the network grows past about 30 stores. With 600 stores it is 33 MB at each. If it is used evenly over all nodes, it adds up to one store's disk and about half of one node's traffic.
+
+**Inviting more operators does not multiply it.** An operator whom a founder invited is a *host*, and all the operators below it are its *guests*.
+The guests share a further quarter of a gift, and four times the share of any stores that they or their host run. Each may have three quarters of what the others have left of that.
+
+Other keepers may cover for the first one during those 8 s, so the operator's own node counts them again from the first refusal that a user hears.
+
+Use is saved as it grows, so a restart clears nothing, and a crash under a sixteenth of a limit. It lapses by the time that the node runs. Time that it was down counts as far as its own clock and its neighbours' agree.
+
+So a relay cannot spend another's allowance by naming it or by repeating its requests. What a node forwards for a relay, and a relay's streams for others, have a small allowance of their own at each neighbour.
+
+The disk is charged once a message is written, even if its answer is lost. A retry of a message that the store already holds costs at most 64 bytes.
+
+**An allowance is spread over all stores, so a busy topic moves to use it.** Among 6,000 stores, an operator of one may keep about 40 MB at each, and a member with none about 3 MB.
+Once one topic has taken a third of that at its own keepers, it goes on at other stores, in [chapters](../docs/internals/chapters.md) of an eighth each. This needs ten stores or more.
+
+It is never throttled while it uses up to **twice what the mean node does**, spread over topics as everybody's use is. At the target load that is about a million messages written in a month, and 60 GB of traffic.
+One that takes all it can gets about twenty times the mean. [A model of a month](allowances.md#a-month-in-compressed-time) shows both.

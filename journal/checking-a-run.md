@@ -38,3 +38,33 @@ again messages more than 20 s old, which it had forgotten giving.
 strangers cost. A few host processes each start a whole stranger node for every connection to their
 API port, and stop it when the connection ends. The driver treats a sybil like any other node, and
 needs no control protocol.
+
+## The finer rules of the bench and the fleet
+
+The busiest topic has `subscriber_nodes.max` subscribers and the middle one `median`, with a power law between.
+No node has two faults at once, and every fault ends with the traffic.
+If an emptied store then waits for a destroyed one, the bench gives that one up, as an operator would. It first checks that each message is on three disks.
+
+`--record FILE` writes a JSON line for each `publish`, `delivery` and `history` read: `kind`, `node`, `honest`, `topic`, `id`, `due_ms`, `done_ms`, `outcome`.
+
+| field | meaning |
+|---|---|
+| `publishes`, `deliveries`, `history` | Honest users' requests. Those whose own node is down or cut off, or was in the last 10 s, count as `excused`. A percentile that falls on a refusal or on silence is null. |
+| `honest_throttles`, `honest_deferrals` | Requests between honest nodes that were refused for debt, or [held](../docs/internals/ledger.md#waiting). `throttled_links` names the worst links, and `link_hours` is links times duration. |
+| `unobserved` | What could not be checked, as when a node did not answer in time or a sybil had not started. It has neither passed nor failed. |
+| `publishes_failed_with_quorum`, `pages_failed_with_quorum` | From `fleet` and `sim`: failures of which three keepers, or four for a page, had no outage while the request lasted. |
+| `adversary_share` | Of the publishes and history messages served in the last third. |
+| `receipt_byte_share`, `wire_bytes_per_publish` | Of all UDP bytes that honest nodes sent. |
+| `mean_hops` | Links between the origin and the furthest keeper. |
+| `node_cpu_s`, `publishes_per_cpu_s`, `busiest_node_cpu_s` | Honest processes' user and system time during the traffic. |
+| `max_rss_mb` | The peak of the largest honest process. |
+| `generator_cpu_s`, `generator_lag_p99_ms` | The bench's own cost, and how late it sent requests. Lag is part of every latency. |
+| `counters` | What each counter of `/v1/status` gained, summed over honest nodes. Only with `--json`. |
+
+- `up` prints `ready after` once its nodes are healthy and know every store. On the same `--dir` it resumes, as after a power cut.
+  `--impair true` adds the workload's delay and loss, so use `false` on a network that has its own.
+- `drive` makes its machine's requests from `$T`, in seconds since 1970. Leave it a minute to subscribe. With `past_messages`, the first half of that time goes to publishing them, so leave three. One network can serve many runs.
+  A node gets as many users as it has times the mean node's traffic, up to 256, or one with `--one-sender`. Its folder's `missed-$T` gives the topic, the time and the stream's notices for each message that did not come.
+- `merge` leaves out the users of a machine whose part is missing. A fleet plays no `[[fault]]`, so break machines yourself, and name each as in `--outage 4:5-20`. Its users then count in no figure, but its part is still checked.
+- The report says where the time went: for each phase, when half, nine tenths and all of the machines had ended it, and what their cores did. A line for every 2 s gives the refusals by cause. `merge` fails at a violation, and if anything was not observed.
+- A part is under 50 kB. If its failures, missed deliveries or checkpoints do not fit, it keeps a sample, and the report says so.

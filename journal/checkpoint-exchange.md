@@ -46,3 +46,18 @@ which the other end can lose its disk too, and then one idle link's balance is g
 **All at once.** Every link signed 60 s after its first work, so a load that began everywhere together made a wave of signing each minute. On 100
 machines it took the mean core from 77% to 98%, and a run that the machines could carry acknowledged 82%. Runs of 60 s had always ended just before it. Each link now has its own period, from
 30 to 60 s. Signing then takes about 8% of such a core, all the time. Periods from 60 to 120 s would halve that, but leave work unsigned for longer than the setting says; they were not tried.
+
+## The exchange in brief
+
+The two ends sign in turn, and *save* means a sync to disk:
+
+```text
+lower id                     higher id
+         ---- Ask ------->              only if the lower id wants the higher's totals
+         <--- Tally ------              only if the higher id has news, or was asked
+save     ---- Propose --->
+         <--- Accept -----   save
+save
+```
+
+Only a side's own word raises its totals, and it syncs them before its signature leaves. A node shows only checkpoints that are on its disk, so a crash takes none back.

@@ -49,3 +49,10 @@ A relay cannot write in the directory, so if it loses its disk with its whole gr
 Work that the two do before a copy returns is counted against its totals, as after any lost disk.
 
 **Cost.** About 8,000 rows of 300 bytes on a store at the target size, and up to two more syncs a second there. A store's comparison is 14 kB on each new link to a custodian.
+
+## Where the copies go
+
+**A checkpoint between members outlasts both ends' disks.** Each end seals it, so that nobody else can read or forge it, and leaves it with its *custodians*, the keepers of its own position.
+One gets it at once, or within two seconds from a busy node, and two more within a minute. On each new link the two compare what they have, and the node adopts any later checkpoint.
+
+A node that reaches no custodian gives the copy to the peer that signed, which takes it there. A store keeps up to 65,536 copies, and then drops those of the family that has the most.

@@ -108,3 +108,15 @@ In all 1,176 cases every acknowledged message was then in its pages, and on thre
   The model suggests that one which kept the span already need not answer again. That [was built later](a-voucher-that-died-before-the-switch.md).
 - A revocation is not rehearsed. Keepers now [serve while they copy](serving-while-a-revoked-store-is-copied.md).
 - A member's plan can hold other changes of a span up for one patience, which is four hours at 15 GB. It refuses nothing meanwhile.
+
+## Runs of the script
+
+One keeper of both groups may die just before the switch, which then costs no more than a death just after it.
+
+`scripts/regrouping.py join leave vote` fills six stores, and publishes and reads 50 times a second while they change. Each row is one run, on eight cores:
+
+| | refused | p99 | slowest |
+|---|---|---|---|
+| 2 million messages, 0.5 GB a store | none | 0.02 s | 0.31 s |
+| the same with `--rtt-ms 40`, at 2% loss | none | 0.54 s | 1.26 s |
+| six machines with 10 to 16 GB each: [a leave, a refill and a join](changes-with-fifteen-gigabytes.md) | none | 0.20 s | 0.95 s |

@@ -46,3 +46,13 @@ one core of a shared 32-core machine.
 | one join reaches 6,000 nodes, at round trips of 40-80 ms | 0.46 s, 3.7 KB a node |
 | a new node pulls 6,000 stores, at round trips of 40 and 120 ms | 0.28 and 0.84 s, plus 0.96 s of CPU; 2.1 MB |
 | 1,000 stores join at once | 11.7 s, 440 KB and at most 32 snapshots a node |
+
+## The finer rules
+
+Nodes exchange a 64-bit digest of the directory when they connect, and tell some neighbours after each change. A node that hears a new digest pulls from one neighbour at a time.
+It compares the digests of 256 buckets, lists the records in those that differ, and fetches what it lacks. So each record reaches a node once, and an idle network is silent.
+From 1,024 stores, a newcomer first fetches them in *packs*, where a store's abilities share its listing's credential and check. It saves them so too.
+
+A node takes 16 replacements of one record, and then one a minute. A list gets more, so that it can change entry by entry: 48 for a store's places, and 112 for its votes. Signatures follow [ZIP 215](https://zips.z.cash/zip-0215), so that they can be checked in batches.
+
+A new node dials its bootstrap addresses, and serves nothing until it has a whole directory. A node hands out directories at 3.5 MB/s, and past that refers newcomers to six of its neighbours.

@@ -34,3 +34,26 @@ its exposure. It stops closer for a peer that has taken little.
 - The advance lapses while signed debt is past the soft limit.
 - A peer that is not blamed is refused for debt only once it has served or refused to.
 - One that is held for a signature, for the ratio check or as a new member may still take 64 units, or `base_limit` if it has signed and served before, plus its growth.
+
+## The limits in full
+
+Both apply to its *exposure*: its signed debt, plus these parts.
+
+| part | what it is | how it clears |
+|---|---|---|
+| reserved | work in flight, and pages that still wait to be sent | It is proven or given up. |
+| unsigned | proven work | The peer signs. |
+| stale | unsigned work that a broken link left behind, or that checkpoints leave out | The peer signs, or it is slowly written off as the peer signs and works. |
+| wasted | failed attempts | It is forgiven, or worked off. |
+
+The first three must fit the limits by themselves, even for a peer in credit. So the hard limit is also the most that a peer can take without signing, however it reconnects.
+
+| peer | soft limit | hard limit |
+|---|---|---|
+| member | `opening_limit` / 2 + growth | twice the soft limit, plus the advance |
+| stranger | `base_limit` / 2 + growth | twice the soft limit |
+| [blamed](../docs/internals/ledger.md#standing) | `base_limit` / 2 | `base_limit` |
+| blamed, and has not both signed and served | 32 | 64 |
+
+Growth is about eight seconds of the traffic that has been repaid or forgiven. The advance is room for a busy link's first second: two seconds of `gift`, and at most six times `opening_limit`.
+With the defaults, a new member's hard limit is 448,000 units.

@@ -66,3 +66,38 @@ and a silent one not in 240 s. That is more than the minute because the hold, an
 - Live messages are not held for a late signature or a first failed probe.
 - An honest node that is told to sign stops asking while that account waits for its disk. One that is told to serve stops while it has
   failed the neighbour's last request, but for one request every 30 s.
+
+## The tables of holds and of blame
+
+| a peer is held when | until |
+|---|---|
+| its work in flight and unsigned reaches its hard limit | that is finished or signed |
+| it ignores 8 reminders to sign, or 1 if it has never signed | any checkpoint |
+| it fails the [ratio check](../docs/internals/ledger.md#the-ratio-check) | it passes 4 rounds |
+| it is a new member of a network of up to 32 stores | it has signed and served, which takes about 200 ms |
+| it has never served and fails a probe, in a larger network | it serves |
+
+Any neighbour can claim a debt. So a node answers `429` only if refusals for debt cost the request its quorum, and one of these holds. Otherwise it answers `503`.
+
+- Its own checkpoint with that neighbour shows a debt of over half a soft limit.
+- Most of the last eight members that answered refuse it for debt.
+- It is a stranger, which an empty pool can refuse at any time.
+
+A hold counts as such a refusal only after its first moments, and only if the node neither signs or serves as asked, nor knows why it cannot.
+
+| a peer is `blamed` when it | and is cleared by |
+|---|---|
+| fails the ratio check by refusing at once, as unreachable, for 4 rounds running on an unbroken link | 4 passed rounds |
+| fails it in any other way, and goes on asking for 60 seconds without serving | the same |
+| forges a proof or delivery | 12 passed rounds |
+| fails an audit | 4 passed audits, or 128 passed rounds |
+| answers 12 reminders with checkpoints that leave out its recent work | signing for that work |
+| goes on asking for 60 seconds while it is held for its signature; or has never signed, and is refused for that 100 times over five links | any checkpoint |
+
+The peer is judged in rounds of one second. A round fails if the peer asked for work, and served nothing or dropped over twice as much as it served.
+A dropped request counts only if the same keeper answered by another way, and this node is not overloaded.
+Queues of over 400 ms on its link excuse a member's failures, until it has taken a quarter of `opening_limit` without serving.
+
+The score starts at 8. It gains one for a passed round and loses one for a failed one, or two if the peer has never served. The peer passes the check at 12, and fails at 0.
+
+Where traffic shows nothing, the node *probes* the peer with work of its own: a decoy publish, or in a large network a read. Probes also let a peer that is cut off everywhere earn its way back, and a store gives a member that is close to failing one which needs no other keeper.

@@ -43,3 +43,20 @@ run, which proved little, so six faults were put in on purpose: no sync of the f
 start, no undoing of a failed write, ignoring the batch flag, a stale summary after a rebuild, and a
 tally group one block too wide. The tests caught five. The sixth needed a span that ends in the
 first block of a group, and now has a test of its own.
+
+## Each event
+
+| event | what happens |
+|---|---|
+| An append returns. | Its batch is on disk, by one write and one `fdatasync`. |
+| The node crashes or loses power. | The unfinished batch is cut at its first bad frame. This is not damage. |
+| A write or sync fails. | The batch fails and its bytes are cut off. Reads go on. |
+| A read fails. | The request fails, or the start does, and nothing is dropped. This is not damage. Records that still fail after 5 s are copied from fellows, and `status` counts them as `unreadable` until then. |
+| A record is damaged, or a segment is missing or short. | What is gone counts as damage. The file is kept until all that it held would have expired, and is taken up again if it becomes whole. |
+| An index is damaged, missing or unreadable. | It is built again from the segment. |
+| A file is a symbolic link. | It is followed, and one that leads nowhere is a failed read. Expiry removes only the link. |
+
+A scrub looks for damage, at 4 MiB/s after a start and then at 18 GB a day. The damage count in `status` returns to zero at the first start after all that was lost would have expired.
+
+**A log that is emptied or restored by itself counts as damaged,** even after a power cut. The file `data/log-end` follows each append, is synced within a second, and names the very file that takes the appends.
+So after a power cut, move `log/` to another disk only once the store has run and stopped again.

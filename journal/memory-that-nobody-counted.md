@@ -35,7 +35,7 @@ Under a retention of less than four hours, that comes some minutes before the me
 
 | limit | by default | past it |
 |---|---|---|
-| memory of resumed subscriptions: up to 280 B for each recent message until they [share a stream](../docs/internals/architecture.md#one-resume), and from then on 32 B for each that came before | 32 MiB | the subscription ends with `overloaded`, and can resume |
+| memory of resumed subscriptions: up to 280 B for each recent message until they [share a stream](../docs/internals/architecture.md#one-delivery), and from then on 32 B for each that came before | 32 MiB | the subscription ends with `overloaded`, and can resume |
 
 A user, the admin too, gets more connections, subscriptions or memory only while holding less than is left free, and the last
 eighth is for those who hold little. If slow clients leave less than a quarter of a kind of memory, the user who holds most loses their

@@ -109,3 +109,11 @@ In both, the cursor was last checked a retention ago, within 13 s of a message, 
 The second fits trial seed 9300704, where a cursor was checked up to 3.7 s, its reader had been at the end at 7.7 s, and the warning was 3.5 s early. That seed no longer shows it.
 Reading four keepers before each answer to a subscription would shorten this to a round trip, at the price of the sharing that makes subscriptions cheap.
 Counting from the subscription would hide the loss in the second column.
+
+## The notes' limits
+
+For each topic, a store keeps an *expiry note*: the greatest key that has expired, and the latest arrival with and without that message. Notes let [an old cursor](../docs/internals/protocol.md#cursors) learn that it has missed nothing.
+One that says too much only costs a warning.
+
+So where a store lacks a topic's note, it uses an upper bound for many topics. That happens after damage or an upgrade, and once notes pass 65,536 topics or 1% of `store.max_bytes`.
+A catch-up copies its sources' notes into the state file, which holds 65,536 more. After 2 s it takes a bound for the rest.

@@ -23,3 +23,15 @@ Maps that the engine walks are ordered now, so that a seed replays. Speed was no
 - **Parts that queue actions, as in `mesh`.** Most calls here read three parts and return a value, inside one transaction. Queues would have turned each into a state machine.
 - **`now` as an argument of every method.** A turn ends after 5 ms of real work, so the engine reads the clock in the middle of a call. It gets a `Clock`.
 - **A file for each part.** One commit of `rooms.db` must cover a message, its number and the notifications' cursors. So the timeline is shared, and the tables of marks and arrivals stay in `chat-store`.
+
+## Who owns what
+
+The first three parts and the driver of `rooms` are the *model*. Each later part owns its state and is lent the model, and only `engine/` joins two of them. [A test](../crates/chat/tests/layers.rs) checks the imports.
+
+| part | owns |
+|---|---|
+| `accounts/` | which account each user has, and `accounts.db` |
+| `messages` | `rooms.db`, where a message has a `Position` in pages and a `Number` in `updates`. The last 16 MB are in memory too |
+| `uplink/` | publishes, reads and streams under way, and who pays |
+| `unread/`, `updates`, `encoded` | read marks, counts, and what is new after a cursor, as JSON that its readers share |
+| `search`, `notifications/`, `edits` | the searches, subscriptions and renewals that wait or run |

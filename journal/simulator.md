@@ -113,3 +113,51 @@ Up to two stores are destroyed. If others still wait for one after 45 s, or two 
 Waiting fails the trial unless, before the group had 15 s of peace, two more of its stores (one, of four) lost power or data, ran twice, joined or left.
 Half of the clean stops leave a marker. A stop counts too if the group has changed, or has only four. Once one store is excused, its group is one of four. A crash never does. Where no vote can end it, a fenced store may also wait for fellows to save its return. So may one that lost data before the destroyed one was excused.
 Repeats after a resumed cursor, and passing distrust of an honest node, are only counted.
+
+## The model and the checks
+
+| part | model |
+|---|---|
+| frames | Exactly once and in any order while a link lasts. Encoded only in networks of up to 32 nodes. |
+| loss | For each 1,200-byte packet. A lost one waits a round trip, twice the jitter and 10 ms, doubling each time. Each packet of a publish or proof of up to 16 KiB is also sent twice. |
+| links | Down after 2 s without an acknowledgement, at each end separately. An idle link notices nothing. A dial takes a round trip, or fails in 3 s. A node answers 500 a second. |
+| CPU | Free, unless a script gives each frame a cost. Frames then wait in one queue. |
+| disks | A sync takes 0.5 to 4 ms, and groups what waits. A script can make it hang. A power cut loses or tears unsynced sectors and saves. Queries are answered in any order, and may miss appends that end meanwhile. |
+| clocks | Each node has its own wall clock, which may step. Its monotonic clock restarts with it. |
+
+It leaves out bandwidth, congestion, the transport's own bytes, the gateway and the database behind saved values. Losses are independent, though real frames share
+packets. So **its latencies are a lower bound**. In its report, bytes are those of frames alone, CPU time is the whole process's, and
+`max_rss_mb` is the process's peak divided by the honest nodes.
+
+A handshake costs each end 2 ms. A workload's faults strike whole machines there, and a kill cuts their power. The report then has the delays of the victims' deliveries, and of the others' where three keepers were left. At a cost of 170, a machine is as busy as [a real one](../docs/scale.md).
+
+`tests/slow_machines.rs` fails if packets a publish grow by 5%, if the machines do not recover from a burst, or if checkpoints do not agree after a cut.
+
+| when | what must hold |
+|---|---|
+| each acknowledgement | Every store that it names, and at least three, had synced the message. |
+| each page | It holds everything in its range that was acknowledged before it was asked for. |
+| each answer | It came within 10 s. It gives no message that was never sent, and no early word of expiry. |
+| each stream | While it says that it is live, no message is 20 s late, nor 5 s while no node has a fault or lies. |
+| each reader, if no store lies | Its streams give a node's messages in the order of their stamps, unless the earlier was acknowledged only on a try that began after the later. |
+| each copy | It is not dated so that it would expire early. |
+| each refusal | Its own node had a fault within the last 10 s, or more stores had one than a group can spare. |
+| each signature sent | A ledger started from the disk as it is then would stand by it. |
+| every 2 s, and around each crash | Checkpoints verify and never fall, unless the disk was replaced. Nobody is throttled or blamed. |
+| 10 s after the heal | Both sides of each link show the newest checkpoint that either showed 2 s earlier. |
+| at the end | Cursors and streams have seen every message in history, or were told that it may have expired. Every node is ready, and trusts its neighbours. After a last power cut, each message is on three disks. |
+
+Some readers begin between a failed publish and its retry, which they are then owed. Readers also go on from the middle of a stream or a page, and from each other's cursors.
+
+Up to two stores are destroyed. If others still wait for one, the trial [gives it up](../docs/internals/replication.md#stores-that-never-return), as an operator would, and fails unless its faults made that wait unavoidable.
+
+A seed picks 3 to 10 stores, and makes ten changes in about 100 s while users publish and read:
+
+- Stores join, leave, succeed one another on a serial, or race for one.
+- Guest operators join, and later leave or are revoked.
+- Stores go down for up to a minute, and so may be voted out. Partitions last as long.
+- Three newcomers join through a store that is down, or that has just lost its disk.
+- A store dies for good, or is revoked after long service. Many restart at once, or one does while it leaves.
+
+A store that says it has handed over is destroyed at once, and a dead one is given up after two minutes if a health check names it.
+No page, cursor or stream may have a hole. Within four minutes of the last change, every store must be ready or have handed over, and each message must be on three listed stores.

@@ -34,3 +34,18 @@ no copy can carry, so restoring both is noticed too. Suspending all tokens then 
 
 That left revoked tokens working after a restore, with only a warning. The file's time of birth tells a copy from a `chown`, so users now wait for the operator when
 both `users.json` and the data folder's note are copies, or the note is missing. A move to another disk does look the same, but the operator is there, and it costs one command.
+
+## How the three parts count
+
+| what is shared | how it counts |
+|---|---|
+| the whole allowance | A publish that fails counts too, if some keeper may hold it. |
+| the node's own traffic for six days | Each try of a publish that leaves the node counts three times. Each page or subscription counts as 768 B. |
+| each store's part of the allowance | The topics that one store keeps count together, for 6 days of history and 30 days of publishes. So the first heavy user of a topic gets half of what one store allows the node. |
+
+The last row depends on the network's size. Among five stores or fewer, publishes fall on all alike, so only the total counts.
+Among ten or more a busy topic moves, so only about the first third of a store's part counts for the month, and the rest for one to two hours.
+Small stores tighten it. If three families have small stores in one group, publishes to any group of the largest of those three count for as much more as that store is smaller, up to 16 times.
+
+The estimate goes by the stores of the median family: their size in the directory, and the traffic that they state. Under ten stores, the size is at most that of a smaller store which a group cannot do without.
+A guest expects only what its host's other guests have left, which its neighbouring stores tell it.

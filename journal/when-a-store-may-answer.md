@@ -174,3 +174,28 @@ on 3 to 12 stores. Clocks in this test agree, and its partitions cut both ways.
 - A rehearsal counts only future keepers among a message's three holders, and copies only settled messages. The switch compares everything if one of those keepers is away, has restarted or has lost data.
 - For a vote, a fellow's silence counts only from the last time that the voter itself could hear nobody.
 - The first cursor from a partial page of only two keepers stays five minutes behind their clocks, since the other three may be paused.
+
+## The finer rules
+
+- **It needs a majority of the group as sources,** since any three keepers that acknowledged a message then include one.
+  A store whose own disk is in doubt does not count, unless two others say that it was excused until its present life. Without such a majority, every keeper must answer or be excused.
+- **A store that knows it has lost data hears every fellow** that is not excused, since a liar may hide one of the two copies that are left.
+- **A span's reads are refused if three keepers have lost data, and one of them knows of damage,** since some message may be gone. A log that is behind its store's saved state counts as damaged. An unreadable last copy counts for its topic alone.
+  Stores that catch up from those inherit the doubt, and those that have lost data hand the span over only if they leave. It ends once fewer than three are left. A store drops out by `give-up`, or when its log has all that it counted as lost, and its disk has not gone back. See [Damaged files](../docs/operating.md#damaged-files).
+
+| the last process | left behind | the store serves |
+|---|---|---|
+| crashed or was stopped | the note | at once, as after a pause |
+| ended, and `ledgerpost mark-stopped` was run | the note, moved into the data folder | once three fellows (both, in a group of three) confirm that it has not run since |
+| lost power, or let a fellow catch up while its disk could not save | nothing | after catching up |
+
+In a group of three, or of four with a fenced keeper, a plain stop needs that confirmation too.
+
+A [fenced](../docs/internals/replication.md#stores-that-never-return) keeper is not one of the three until it may write again.
+
+A span may change groups several times while a store is away. The store must then catch up from each of those groups, unless a source has been ready in a later one.
+Groups are ordered by a [generation number](../crates/replica/src/generation.rs), like ballots in Paxos.
+
+Any member could claim to be such a store, so its operator's allowance pays for what it brings. If it sends at under 1/16 of `repair_rate`, it can hold reads up for only about 30 s a day, and pages then lack what it has yet to bring.
+
+A fenced store that returns can write again once three fellows have saved its return, or two if a keeper has been given up. Its health check names those that it waits for.
