@@ -25,3 +25,22 @@ Their author had written the golden bytes anew, as the file's own header told th
 **Not in the sample:** `topic-times` and `acme/`.
 
 **Cost.** A debug build of the old release, once for each checkout, and about three minutes of CI.
+
+## The formats of the first three releases
+
+| format | 0.1.0 | 4ed7657 | 0.2.0 |
+|---|---|---|---|
+| links between nodes | `ledgerpost/1` | 2 | 3 |
+| HTTP API and WebSocket | `/v1`, `ledgerpost.v1.json`, `ledgerpost.v1.binary` | the same | the same |
+| records | 1 | 2, in an envelope if in a chapter | 2 |
+| cursors | 1 and 2 | also 17 and 18, which mark the end of history | also with flags 8 and 128, for a key to go back to and a time of expiry, and in a small network a time of reading |
+| the log's segments, indexes and manifests | 1 | 1 | 2 |
+| `state.redb` | 1 | 1 | 2 |
+| accounts in it | 1 | 1 | 1 |
+| the directory in it | 1 | 1 | 1, with new kinds of record |
+| replica state in it | 1 | 2 | 3 |
+| use of allowances in it | | 1 | 1 |
+| `known-stores` | | | 1 |
+| idempotency keys | `.v1` | `.v1`, with a flag for a try that is stored nowhere | `.v2` |
+| `users.json` | 1 | 1; while the node runs, a line of JSON follows for each change | 2 |
+| invitations | 1 | 1 | 1 |
