@@ -84,6 +84,9 @@ pub struct Traffic {
     pub node_skew: f64,
     pub payload_bytes: PayloadBytes,
     pub subscriber_nodes: SubscriberNodes,
+    /// The Zipf exponent by which busier nodes follow more topics.
+    #[serde(default)]
+    pub subscriber_skew: f64,
     pub history_reads_per_s: f64,
     pub history_page: u32,
     /// Each topic starts with what a month of this traffic would have left, up to this many.
@@ -325,6 +328,7 @@ impl Traffic {
         within("followers_percent", self.followers_percent, 0.0, 100.0)?;
         within("topic_skew", self.topic_skew, 0.0, 10.0)?;
         within("node_skew", self.node_skew, 0.0, 10.0)?;
+        within("subscriber_skew", self.subscriber_skew, 0.0, 10.0)?;
         self.payload_bytes.validate()?;
         let SubscriberNodes { median, max } = self.subscriber_nodes;
         within("subscriber_nodes.max", max, 0, MAX_NODES)?;

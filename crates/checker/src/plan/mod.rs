@@ -92,14 +92,20 @@ impl Plan {
 
         let (mut subscribers, mut subscriber_starts) = (Vec::new(), vec![0]);
         let mut pool: Vec<u32> = (0..nodes).collect();
+        let interest = Weighted::zipf(0..nodes, traffic.subscriber_skew);
         for topic in 0..traffic.topics + traffic.quiet_topics {
             let count = match topic < traffic.topics {
                 true => random::subscriber_count(traffic.subscriber_nodes, topic, traffic.topics),
                 false => traffic.subscriber_nodes.median,
             };
-            let chosen = draw(&mut pool, count.min(nodes) as usize, &mut rng);
-            chosen.sort_unstable();
-            subscribers.extend_from_slice(chosen);
+            let (count, first) = (count.min(nodes) as usize, subscribers.len());
+            if traffic.subscriber_skew > 0.0 {
+                let ranks = interest.pick_distinct(count, &mut rng);
+                subscribers.extend(ranks.map(|rank| by_activity[rank as usize]));
+            } else {
+                subscribers.extend_from_slice(draw(&mut pool, count, &mut rng));
+            }
+            subscribers[first..].sort_unstable();
             subscriber_starts.push(subscribers.len());
         }
 

@@ -35,6 +35,18 @@ impl Weighted {
         let point = rng.f64() * self.total();
         self.cumulative.partition_point(|&sum| sum < point) as u32
     }
+
+    /// `count` items, in order. A pick that is taken passes to the next that is free.
+    pub fn pick_distinct(&self, count: usize, rng: &mut Rng) -> impl Iterator<Item = u32> {
+        let mut picks: Vec<_> = (0..count).map(|_| self.pick(rng)).collect();
+        picks.sort_unstable();
+        let highest = (self.cumulative.len() - count) as u32..;
+        picks.into_iter().zip(highest).scan(0, |free, (pick, highest)| {
+            let item = pick.clamp(*free, highest);
+            *free = item + 1;
+            Some(item)
+        })
+    }
 }
 
 /// Seconds until the next event of a Poisson process.

@@ -56,6 +56,23 @@ fn busier_topics_have_more_subscribers() {
 }
 
 #[test]
+fn with_a_skew_busier_nodes_follow_more_topics() {
+    let (even, skewed) = (plan(FAILURES), |skew| {
+        plan(&FAILURES.replace("[traffic]", &format!("[traffic]\nsubscriber_skew = {skew}")))
+    });
+    let followed = |plan: &Plan, rank| {
+        let (node, _) = plan.shares().nth(rank).unwrap();
+        plan.topics().filter(|&topic| plan.subscribers(topic).contains(&node)).count()
+    };
+    for plan in [skewed(1), skewed(10)] {
+        assert!(plan.topics().all(|it| plan.subscriptions(it) == even.subscriptions(it)));
+        assert!(plan.topics().all(|it| plan.subscribers(it).is_sorted_by(|a, b| a < b)));
+        assert!(followed(&plan, 0) > 5 * followed(&even, 0));
+        assert!(followed(&plan, 50) < followed(&even, 50) / 2);
+    }
+}
+
+#[test]
 fn every_sybil_asks_during_its_own_turn() {
     let plan = plan(CHEATS);
     let gang = plan.gangs.last().unwrap();
