@@ -185,7 +185,7 @@ impl Client {
     }
 
     /// Call before the publish of a [`Command::Retry`](crate::Command::Retry).
-    pub fn announce_retry(&mut self, now: Instant, record: &Record) {
+    pub fn announce_retry(&mut self, now: Now, record: &Record) {
         self.retries.announce(now, record.key());
     }
 

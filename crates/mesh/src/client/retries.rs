@@ -7,17 +7,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Record, Set, TopicId};
+use base::{Instant, Key, Map, Now, Record, TopicId};
 use hashlink::LinkedHashMap;
 use store::REARRIVAL;
 
-use crate::api::Call;
+use crate::api::{Call, DEADLINE};
 use crate::wire::bundle::Bundle;
 
 /// Keepers' arrival clocks differ a little.
 const PAUSE: Duration = REARRIVAL.saturating_add(Duration::from_millis(500));
 /// No queue holds a failed try for longer.
 const MEMORY: Duration = Duration::from_secs(60);
+/// No node takes a stamp that is further ahead of its clock.
+const MAX_LEAD: Duration = Duration::from_secs(12);
 const MAX_FAILED: usize = 1 << 16;
 
 pub struct Retry {
@@ -40,8 +42,8 @@ pub struct Retries {
     failed: LinkedHashMap<(TopicId, Key), Failure>,
     /// Tries may have failed unnoted until then, as in an earlier run.
     unnoted: Instant,
-    /// The messages whose callers have said since that they may have been tried before.
-    announced: Set<Key>,
+    /// The messages that may have had such a try, or one that is forgotten. Each with when it came, oldest first.
+    announced: LinkedHashMap<Key, Instant>,
     /// By when they are due.
     waiting: BTreeMap<(Instant, Call), Retry>,
     /// When the last of those is due, by a user's session and the place. Its later publishes wait as long.
@@ -60,7 +62,7 @@ impl Retries {
         Self {
             failed: LinkedHashMap::new(),
             unnoted: now,
-            announced: Set::default(),
+            announced: LinkedHashMap::new(),
             waiting: BTreeMap::new(),
             last_due: Map::default(),
         }
@@ -78,7 +80,7 @@ impl Retries {
 
     fn failed_tries(&self, record: &Record) -> Option<u8> {
         let noted = self.failed.get(&(record.topic(), record.key())).map(|it| it.count);
-        noted.or(self.announced.contains(&record.key()).then_some(1))
+        noted.or(self.announced.contains_key(&record.key()).then_some(1))
     }
 
     /// Has `bundle` say if it has a retry.
@@ -89,9 +91,13 @@ impl Retries {
         bundle
     }
 
-    /// The publish of this message that comes next may not be its first try.
-    pub fn announce(&mut self, now: Instant, key: Key) {
-        self.announced.extend((now < self.unnoted + PAUSE).then_some(key));
+    /// The publish of this message that comes next may not be its first try. It counts as a retry, unless any
+    /// earlier try would be noted.
+    pub fn announce(&mut self, now: Now, key: Key) {
+        let age = (now.wall - key.sent_at).max(key.sent_at - now.wall).saturating_add(MAX_LEAD);
+        if age >= MEMORY.min(now.instant - self.unnoted) {
+            self.announced.insert(key, now.instant);
+        }
     }
 
     /// Gives `record` back, unless it must wait.
@@ -103,7 +109,7 @@ impl Retries {
         deadline: Instant,
     ) -> Option<Record> {
         let failure = self.failed.get(&(record.topic(), record.key()));
-        let unnoted = self.announced.contains(&record.key()).then_some(self.unnoted);
+        let unnoted = self.announced.contains_key(&record.key()).then_some(self.unnoted);
         let own = failure.map(|it| it.at).or(unnoted).map(|at| at + PAUSE);
         let sender = (call.session, record.topic());
         let Some(due) = own.max(self.last_due.get(&sender).copied()).filter(|it| *it > now) else {
@@ -144,12 +150,38 @@ impl Retries {
             self.failed.pop_front();
         }
         self.last_due.retain(|_, due| *due > now);
-        if now >= self.unnoted + MEMORY {
-            self.announced = Set::default();
+        // It may wait for its turn, and then for its answer.
+        while self.announced.front().is_some_and(|it| now - *it.1 > 2 * DEADLINE) {
+            self.announced.pop_front();
+        }
+        if self.announced.is_empty() {
+            self.announced.shrink_to_fit();
         }
         if self.failed.is_empty() {
             self.last_due.shrink_to_fit();
             self.failed.shrink_to_fit();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{NodeId, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn a_publish_counts_as_a_retry_whenever_an_earlier_try_could_be_unnoted() {
+        let second = Duration::from_secs(1);
+        let is_marked = |(run_s, age_s): (u32, u32)| {
+            let now = Now { instant: Instant(0) + run_s * second, wall: Stamp(1 << 50) };
+            let sent_at = now.wall - age_s * second;
+            let record = Record::decoy(TopicId([1; 16]), NodeId([2; 32]), sent_at, 0, &[0; 20]);
+            let mut retries = Retries::new(Instant(0));
+            retries.announce(now, record.key());
+            retries.failed_tries(&record).is_some()
+        };
+        assert_eq!([(1, 0), (6, 15), (30, 20), (3600, 70)].map(is_marked), [true; 4]);
+        assert_eq!([(20, 0), (3600, 20)].map(is_marked), [false; 2]);
     }
 }

@@ -21,7 +21,7 @@ impl Core {
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
         let now = self.now.instant;
         if let Command::Retry(record) = command {
-            self.client.announce_retry(now, &record);
+            self.client.announce_retry(self.now, &record);
             self.chapters.senders_mut().note_retry(call);
             return self.on_user_command(call, Command::Publish(record));
         }

@@ -30,9 +30,8 @@ fn a_reader_that_leaves_soon_after_each_slow_page_catches_up() {
     assert_no_breach(run(RESTLESS, &Options::default()));
 }
 
-/// A reader begins 0.75 s before a retry, whose origin lost its disk 5.7 s earlier and so does not mark it.
+/// A reader begins 0.75 s before a retry, whose origin lost its disk 5.7 s earlier.
 #[test]
-#[should_panic(expected = "it breaks [NotDelivered, SilentStream]")]
 fn a_new_stream_gets_a_retry_from_a_node_that_has_lost_its_disk() {
     assert_no_breach(run(77100005, &Options::default()));
 }

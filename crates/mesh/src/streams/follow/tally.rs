@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Set, Stamp};
 use membership::Group;
-use store::{REARRIVAL, is_echo};
+use store::{REARRIVAL, is_echo, retry_of};
 
 use super::suspicion::Lack;
 use crate::api::{Event, Reply};
@@ -26,7 +26,7 @@ const MOMENT: Duration = Duration::from_secs(6);
 const SETTLED: Duration = Duration::from_secs(13);
 
 /// Of a message that went by before a stream began, a publish that arrives this long after that counts as a
-/// retry. The stream is not told how much earlier the first try came.
+/// retry, though it is not marked as one. The stream is not told how much earlier the first try came.
 const IN_FLIGHT: Duration = Duration::from_secs(1);
 
 /// A batch whose records have been opened.
@@ -51,6 +51,8 @@ pub struct Tally {
     pub cursor: Cursor,
     had: Recent,
     pub outset: Option<Box<Outset>>,
+    /// The arrival clock as it began, if it was told what had gone by.
+    began: Stamp,
     /// The cursor may take marks from there, since all those keepers are still in the group.
     has_first_keepers: bool,
     panel: Panel,
@@ -73,6 +75,7 @@ impl Tally {
             cursor,
             had,
             outset,
+            began: Stamp::MAX,
             has_first_keepers: false,
             panel,
             joining,
@@ -91,7 +94,7 @@ impl Tally {
         let mut tally = Self::begin_at(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
         tally.had.add_passed(start, REARRIVAL - IN_FLIGHT);
-        tally.cursor.lone = tally.had.lone;
+        (tally.cursor.lone, tally.began) = (tally.had.lone, start.clock);
         tally
     }
 
@@ -217,8 +220,9 @@ impl Tally {
     /// What it knows of a message that a keeper says was last `published` then.
     pub fn recall(&self, key: Key, published: Stamp) -> Memory {
         let long_ago = || self.paged.max(self.cursor.marks.covered() - REARRIVAL);
+        let is_owed = || published > self.began && retry_of(published) != 0 && !self.given.has(key);
         match self.had.first(Print::of(key)).or_else(|| self.given.has(key).then(long_ago)) {
-            Some(first) if published - first > REARRIVAL => Memory::Retried,
+            Some(first) if published - first > REARRIVAL || is_owed() => Memory::Retried,
             Some(_) => Memory::Had,
             None => Memory::None,
         }
@@ -529,5 +533,37 @@ mod tests {
             let reports = reports.map(|(keeper, from, to)| report(keeper, from, to));
             assert_eq!(tally.rejoin(Instant(0), &reports, &Map::default()), outcome);
         }
+    }
+
+    #[test]
+    fn a_read_leaves_out_no_retry_that_has_come_since_the_stream_began() {
+        let (key, clock) = (Key::first_at(Stamp(1)), Stamp(1 << 30));
+        let report = Report {
+            keeper: NodeId([1; 32]).into(),
+            from: clock,
+            to: clock,
+            arrivals: Vec::new(),
+            has_chapters: false,
+            signature: Signature([0; 64]),
+        };
+        let start = Start {
+            topic: TopicId([0; 16]),
+            through: key,
+            clock,
+            depth: 0,
+            feeder: None,
+            reports: vec![report],
+            passed: vec![(Print::of(key), None)],
+            deliveries: Vec::new(),
+            earlier: Vec::new(),
+        };
+        let tally = Tally::begin(&start, 0, false);
+        let is_owed = |micros: i64, retry| {
+            let near = clock.0.strict_add_signed(micros);
+            let published = (near..).map(Stamp).find(|it| retry_of(*it) == retry).unwrap();
+            tally.recall(key, published) == Memory::Retried
+        };
+        assert!(is_owed(1000, 1) && is_owed(1000, 2));
+        assert!(!is_owed(1000, 0) && !is_owed(-1000, 1));
     }
 }
