@@ -569,7 +569,8 @@ impl<E: Clone> Space<E> {
                 return Ok(false);
             }
             Task::Act(Action::Send { .. }) if self.room.address.kind == Kind::Private => {
-                (Need::Within(FRESH), own_messages)
+                // Its author may just have left through a sibling, which would void it.
+                (if cx.siblings.is_empty() { Need::Within(FRESH) } else { Need::New }, own_messages)
             }
             Task::Act(Action::Typing) if is_moderated => (Need::Within(FRESH / 2), None),
             Task::Act(Action::Typing) => (Need::Any, None),

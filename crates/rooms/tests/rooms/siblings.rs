@@ -209,9 +209,7 @@ fn no_send_is_acknowledged_and_lost_five_seconds_after_a_leave_through_a_sibling
     assert_eq!(KINDS.map(|kind| loses_a_send_after_a_leave(kind, FRESH)), [false; 2]);
 }
 
-/// A leave is a removal, and voids what it has not seen. See journal/a-second-look-at-known-losses.md.
 #[test]
-#[should_panic(expected = "it is lost")]
 fn no_send_is_acknowledged_and_lost_just_after_a_leave_through_a_sibling() {
     assert!(!loses_a_send_after_a_leave(Kind::Public, Duration::ZERO));
     assert!(!loses_a_send_after_a_leave(Kind::Private, Duration::ZERO), "it is lost");
