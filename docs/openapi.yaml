@@ -21,6 +21,12 @@ paths:
           in: header
           description: The same key within 10 minutes, for one user and topic, is the same message.
           schema: { type: string, minLength: 1, maxLength: 255 }
+        - name: Ledgerpost-First-Run
+          in: header
+          description: >-
+            For a retry with a key, the `Ledgerpost-Run` that the node gave at or before its first try, or 0.
+            A node that lacks the key, and may have lost it, then answers 400 and makes no second message.
+          schema: { type: integer, minimum: 0 }
       requestBody:
         description: The payload, up to 65,536 bytes.
         content:

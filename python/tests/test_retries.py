@@ -1,7 +1,9 @@
 import json
+import shutil
 import socket
 import time
 from functools import partial
+from pathlib import Path
 from unittest import TestCase, mock
 
 from ledgerpost import Client, Disconnected, OverQuota, Rooms, Throttled, Unauthorized, Unconfirmed
@@ -28,6 +30,16 @@ class Retries(TestCase):
         with serve(proxy) as url, Client(url, relay.token, patience=PATIENCE, timeout=PATIENCE) as client:
             client.publish("lost", "once")
         self.assertEqual((proxy.successes, stored("lost")), (2, ["once"]))
+
+    def test_a_publish_whose_answer_is_lost_with_the_nodes_keys_is_stored_once(self) -> None:
+        def lose_keys() -> None:
+            with relay.killed():
+                shutil.rmtree(Path(relay.data) / "idempotency")
+
+        with serve(LosesFirstSuccess(relay, lose_keys)) as url:
+            client = self.enterContext(Client(url, relay.token, patience=PATIENCE, timeout=PATIENCE))
+            self.assertRaisesRegex(Unconfirmed, "cannot tell", client.publish, "keyless", "once")
+        self.assertEqual(stored("keyless"), ["once"])
 
     def test_a_publish_waits_for_a_node_that_restarts(self) -> None:
         client = self.connect(relay.api)

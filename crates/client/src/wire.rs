@@ -28,6 +28,8 @@ pub const ASK_TIME: &[u8] = b"hello";
 /// A header of the handshake's answer, with a number that names this run of the node. A node that gives
 /// none is older than [`Request::Numbered`].
 pub const RUN: &str = "ledgerpost-run";
+/// A header of a retry with a key, which does the job of [`Sequence::first_run`]. Every answer to a publish has [`RUN`].
+pub const FIRST_RUN: &str = "ledgerpost-first-run";
 
 /// Chosen by the client, and repeated in each answer. Answers come in any order.
 pub type Tag = u64;

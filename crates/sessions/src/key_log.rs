@@ -191,13 +191,19 @@ impl Keys {
         let mut producers = self.producers.lock();
         producers.make_room(now.instant, number.0, sequence.floor.min(number.1));
         let is_full = producers.count() >= self.max_keys;
-        producers.claim(now, number, sequence, |after| match sequence.first_run {
-            Some(run) if !self.runs.has(run) => Err(invalid(
+        producers.claim(now, number, sequence, |after| {
+            sequence.first_run.map_or(Ok(()), |run| self.vouch(now, run))?;
+            if is_full { Err(too_many()) } else { Ok(time(after)) }
+        })
+    }
+
+    /// Refuses a retry of which the log has no trace, unless that shows that no try has left from this `run` on.
+    pub fn vouch(&self, now: Now, run: u64) -> Result<(), Refusal> {
+        self.runs.has(now.instant, run).then_some(()).ok_or_else(|| {
+            invalid(
                 "this node cannot tell whether an earlier try was stored, since that went to \
                  another node, or this one's machine has restarted, or its data has been lost or restored",
-            )),
-            _ if is_full => Err(too_many()),
-            _ => Ok(time(after)),
+            )
         })
     }
 
@@ -281,6 +287,7 @@ impl Writer {
                 self.table.lock().expire(now);
                 self.producers.lock().expire(now);
                 self.remove_old(now);
+                self.note.tick(now);
             }
         }
     }

@@ -26,6 +26,8 @@ const MAX_BEHIND: usize = 256;
 #[derive(Clone, Copy)]
 pub enum Time {
     Node,
+    /// The node, for a retry with a key whose first try went to this [run](wire::RUN).
+    Retry(u64),
     Stamp(wire::Stamp),
     /// No try has stored it, so its client can still choose again.
     FirstTry(wire::Stamp),
@@ -72,6 +74,10 @@ impl Publishes {
             Time::Node => {
                 let sent_at = service.stamp(now.wall, topic);
                 (sent_at, service.topics.salt(sent_at), None, Command::Publish)
+            }
+            Time::Retry(first_run) => {
+                service.keys.vouch(now, first_run)?;
+                return self.date((service, user), now, topic, Time::Node);
             }
             Time::FirstTry(stamp) => {
                 let sent_at = self.check(service, now.wall, topic, stamp, true)?;
@@ -122,6 +128,11 @@ impl Publishes {
 }
 
 impl Service {
+    /// See [`wire::RUN`].
+    pub fn own_run(&self) -> u64 {
+        self.keys.runs.own()
+    }
+
     /// The time for a new message.
     fn stamp(&self, now: Stamp, topic: TopicId) -> Stamp {
         self.hub.shown.stamp(self.stamper.next(now), topic)

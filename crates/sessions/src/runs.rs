@@ -14,15 +14,22 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use base::{NodeId, Stamp, codec};
+use base::{Instant, NodeId, Stamp, codec};
 use durable::memory;
+
+use super::clock::{self, RETRY_WINDOW};
 
 /// A node that starts more often within the time for retries refuses some of those.
 const MAX_KEPT: usize = 128;
+/// A client names this if it has heard from no run. It counts once one has lasted for the whole time for retries.
+const UNKNOWN: u64 = 0;
 
-/// Newest first.
 #[derive(Clone)]
-pub struct Runs(Vec<u64>);
+pub struct Runs {
+    /// Newest first.
+    all: Vec<u64>,
+    began: Instant,
+}
 
 /// How many sound records each file of the log begins with, by the two times in its name.
 pub type Extent = BTreeMap<(Duration, Stamp), u64>;
@@ -37,11 +44,11 @@ pub struct Note {
 
 impl Runs {
     pub fn own(&self) -> u64 {
-        self.0[0]
+        self.all[0]
     }
 
-    pub fn has(&self, run: u64) -> bool {
-        self.0.contains(&run)
+    pub fn has(&self, now: Instant, run: u64) -> bool {
+        self.all.contains(&run) || run == UNKNOWN && now - self.began > RETRY_WINDOW
     }
 }
 
@@ -58,7 +65,8 @@ impl Note {
         // JavaScript's numbers hold it.
         let own = RandomState::new().hash_one(0) >> 11;
         let runs = [own].into_iter().chain(earlier.into_iter().flatten()).take(MAX_KEPT);
-        let mut note = Self { runs: Runs(runs.collect()), extent, path, file: None };
+        let runs = Runs { all: runs.collect(), began: clock::now().instant };
+        let mut note = Self { runs, extent, path, file: None };
         if let Err(error) = note.write() {
             tracing::warn!(%error, "after a restart, some retries from this run will be refused");
         }
@@ -71,10 +79,17 @@ impl Note {
         _ = self.write();
     }
 
+    pub fn tick(&mut self, now: Instant) {
+        if self.runs.has(now, UNKNOWN) && !self.runs.all.contains(&UNKNOWN) {
+            self.runs.all.insert(1, UNKNOWN);
+            _ = self.write();
+        }
+    }
+
     fn write(&mut self) -> io::Result<()> {
         let path =
             self.path.as_ref().ok_or_else(|| io::Error::other("there is no shared memory"))?;
-        let bytes = codec::encode(&(&self.runs.0, &self.extent));
+        let bytes = codec::encode(&(&self.runs.all, &self.extent));
         let file = self.file.take().map_or_else(|| memory::create(path), Ok)?;
         // One that is behind would vouch for a backup.
         file.write_all_at(&bytes, 0).inspect_err(|_| _ = fs::remove_file(path))?;
@@ -107,7 +122,8 @@ mod tests {
         note.change(|it| *it = extent(&[2, 3]));
         then(note.path.as_ref().unwrap());
         let start = || Note::begin(folder.path(), NODE, extent(counts), since);
-        let [next, later] = [start(), start()].map(|it| it.runs.has(note.runs.own()));
+        let [next, later] =
+            [start(), start()].map(|it| it.runs.has(it.runs.began, note.runs.own()));
         assert_eq!(next, later);
         fs::remove_file(note.path.unwrap()).unwrap();
         next
@@ -121,6 +137,19 @@ mod tests {
         for restored in [&[][..], &[2], &[2, 2], &[1, 3]] {
             assert!(!counts(|_| {}, restored, Duration::ZERO), "{restored:?}");
         }
+    }
+
+    #[test]
+    fn an_unknown_run_counts_only_while_the_log_is_whole_since_before_any_first_try() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |count| Note::begin(folder.path(), NODE, extent(&[count]), Duration::ZERO);
+        let counts = |note: &Note, age| note.runs.has(note.runs.began + age, UNKNOWN);
+        let mut first = start(2);
+        first.tick(first.runs.began + RETRY_WINDOW);
+        assert!(!counts(&first, RETRY_WINDOW) && counts(&first, 2 * RETRY_WINDOW));
+        first.tick(first.runs.began + 2 * RETRY_WINDOW);
+        assert_eq!([2, 1].map(|it| counts(&start(it), Duration::ZERO)), [true, false]);
+        fs::remove_file(first.path.unwrap()).unwrap();
     }
 
     #[test]

@@ -140,7 +140,7 @@ impl Session {
 
     /// See [`wire::RUN`].
     pub fn run(&self) -> u64 {
-        self.service.keys.runs.own()
+        self.service.own_run()
     }
 
     pub fn steps(&self) -> &clock::Steps {

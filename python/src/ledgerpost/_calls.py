@@ -8,7 +8,7 @@ import msgspec
 
 from ._http import Http, decode
 from ._retries import Effect, retry
-from ._route import Route
+from ._route import Route, Try
 from .errors import Disconnected, Invalid, TooLarge
 
 T = TypeVar("T")
@@ -32,10 +32,10 @@ class Calls:
         key = str(fields["key"]) if "key" in fields else None
         call_id, numbers = secrets.token_hex(8), itertools.count(1)
 
-        def attempt(http: Http, failovers: int) -> T:
+        def attempt(http: Http, this: Try) -> T:
             if call in PAGED and fields.keys() & {"before", "after"} and http is not self._pager:
                 raise Invalid("a sibling has taken over, and has other positions; start again, or use `around`")
-            body = msgspec.json.encode({**fields, "failovers": failovers} if failovers and key else fields)
+            body = msgspec.json.encode({**fields, "failovers": this.failovers} if this.failovers and key else fields)
             found = http.request(answer, f"chat/{call}", body, {"Ledgerpost-Try": f"{call_id}/{next(numbers)}"})
             if call in PAGED:
                 self._pager = http

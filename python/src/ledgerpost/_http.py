@@ -23,6 +23,7 @@ T = TypeVar("T")
 TIMEOUT = 12.0
 # More threads than this can make calls, but their connections are not kept.
 IDLE_CONNECTIONS = 64
+RUN = "Ledgerpost-Run"
 TLS_ALERT = "\x15\x03"
 
 
@@ -54,6 +55,8 @@ class Http:
             self._headers = {"Ledgerpost-Token": token} if token else {}
             self._headers["Authorization"] = f"Basic {base64.b64encode(unquote_to_bytes(address.auth)).decode()}"
         self.url, self._timeout, self._on_siblings = url, timeout, on_siblings
+        #: The node's run, as of its last answer to a publish.
+        self.run = "0"
         self.has_connected = False
         self.is_closed = False
 
@@ -93,7 +96,7 @@ class Http:
                     raise Unreachable(f"the node cannot be reached: {reason}") from error
                 self.has_connected = True
                 raise
-            self.has_connected = True
+            self.has_connected, self.run = True, response.headers.get(RUN, self.run)
             if response.status >= 300:
                 raise _failure(response)
             self._on_siblings(self, response.headers.get("Ledgerpost-Siblings", "").split())
@@ -151,6 +154,6 @@ def _why_unreachable(error: HTTPError) -> str | None:
 def _failure(response: urllib3.BaseHTTPResponse) -> LedgerpostError:
     error = refusal(response.data) or Disconnected(f"something other than a node answered {response.status}")
     wait = response.headers.get("Retry-After", "")
-    if isinstance(error, TemporaryError) and wait.isdecimal():
-        error.retry_after = int(wait)
+    if isinstance(error, TemporaryError):
+        error.retry_after, error.run = int(wait) if wait.isdecimal() else 0, response.headers.get(RUN)
     return error

@@ -43,13 +43,13 @@ def backoff() -> Iterator[float]:
 
 def retry(
     route: Route,
-    attempt: Callable[[Http, int], T],
+    attempt: Callable[[Http, Try], T],
     patience: float,
     effect: Effect,
     key: str | None = None,
     place: object = None,
 ) -> T:
-    """`attempt` gets the node, and how often the write has failed over. A `key` holds in its `place`."""
+    """`attempt` gets the node, and which try it is. A `key` holds in its `place`."""
     if key is not None:
         patience = min(patience, KEY_PATIENCE)
     elapsed, pauses, in_doubt = _stopwatch(), backoff(), False
@@ -58,18 +58,20 @@ def retry(
         last = None
     while True:
         http = route.http
-        this = Try(http.url, last.failovers + (last.url != http.url) if last else 0, time.time())
-        if this.failovers > (MOST_FAILOVERS if effect is Effect.PORTABLE else 0):
+        failovers, first_run = (last.failovers + (last.url != http.url), last.first_run) if last else (0, None)
+        this = Try(http.url, failovers, time.time(), first_run or http.run)
+        if failovers > (MOST_FAILOVERS if effect is Effect.PORTABLE else 0):
             moved = Disconnected("a sibling has taken over from the node that may have it")
             raise _unconfirmed(moved, key) from moved
         if key is not None:
             route.note_try((place, key), this)
         try:
-            return route.watch(http, partial(attempt, http, this.failovers))
+            return route.watch(http, partial(attempt, http, this._replace(first_run=first_run)))
         except LedgerpostError as error:
             if _leaves_doubt(error, effect):
-                last, in_doubt = this, True
-            elif key is not None:
+                run = error.run if isinstance(error, TemporaryError) else None
+                last, in_doubt = this._replace(first_run=first_run or run or this.first_run), True
+            if key is not None:
                 route.note_try((place, key), last)
             is_safe = not (in_doubt and effect is Effect.NOT_IDEMPOTENT)
             if is_safe and isinstance(error, TemporaryError) and _may_pass_soon(error, route):

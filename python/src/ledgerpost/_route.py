@@ -27,6 +27,8 @@ class Try(NamedTuple):
     #: How often the message has moved on from such a try.
     failovers: int
     at: float
+    #: The node's run, no later than at the first such try. `None` for that try, until it has failed.
+    first_run: str | None
 
 
 class Route:

@@ -11,7 +11,7 @@ import msgspec
 
 from ._http import TIMEOUT, Http, decode, refusal
 from ._retries import PATIENCE, Effect, retry
-from ._route import Route
+from ._route import Route, Try
 from .errors import Invalid, LedgerpostError, TooLarge
 from .subscription import Subscription
 from .types import Notice, Page, Receipt
@@ -63,8 +63,9 @@ class Client:
             raise Invalid("a key is 1 to 255 bytes")
         path, headers = _path(topic, "messages"), {"Idempotency-Key": _header("key", key)}
 
-        def attempt(http: Http, _failovers: int) -> Receipt:
-            return http.request(Receipt, path, body, headers)
+        def attempt(http: Http, this: Try) -> Receipt:
+            doubt = {"Ledgerpost-First-Run": this.first_run} if this.first_run else {}
+            return http.request(Receipt, path, body, headers | doubt)
 
         return retry(self._route, attempt, self._patience, Effect.IDEMPOTENT, key, topic)
 

@@ -33,6 +33,8 @@ class TemporaryError(LedgerpostError):
     """The same call may succeed later, though not within `retry_after` seconds."""
 
     retry_after: float = 0
+    #: The run of the node that has refused a publish.
+    run: str | None = None
 
 
 class Throttled(TemporaryError):

@@ -28,6 +28,6 @@ pub fn allow(response: &mut Response) {
     headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     headers.insert(
         ACCESS_CONTROL_EXPOSE_HEADERS,
-        HeaderValue::from_static("retry-after, ledgerpost-siblings"),
+        HeaderValue::from_static("retry-after, ledgerpost-siblings, ledgerpost-run"),
     );
 }

@@ -1,27 +1,40 @@
 //! Publishing and history, one request at a time.
 
 use axum::body::Body;
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use client::wire::{Request, Start, Tag};
+use client::wire::{self, Request, Start, Tag};
 use client::{Refusal, invalid};
 use serde::Deserialize;
 use sessions::{Outcome, Session, Time, json};
 
 use super::error::Result;
-use super::{FREE_BODY, extract, pieces};
+use super::{Api, FREE_BODY, extract, pieces};
 
 /// An HTTP request has its session to itself.
 pub const ONLY: Tag = 1;
 pub const USUAL_LIMIT: u32 = 50;
 
 pub async fn publish(
-    mut session: Session,
+    State(Api(chat)): State<Api>,
+    session: Result<Session>,
     uri: Uri,
     headers: HeaderMap,
     body: Body,
-) -> Result<Response> {
+) -> Response {
+    let answer = async { send(session?, uri, headers, body).await }.await;
+    ([(wire::RUN, HeaderValue::from(chat.service.own_run()))], answer).into_response()
+}
+
+fn time(headers: &HeaderMap) -> Result<Time> {
+    let Some(run) = headers.get(wire::FIRST_RUN) else { return Ok(Time::Node) };
+    let run = run.to_str().ok().and_then(|it| it.parse().ok());
+    Ok(Time::Retry(run.ok_or_else(|| invalid("Ledgerpost-First-Run is a Ledgerpost-Run, or 0"))?))
+}
+
+async fn send(mut session: Session, uri: Uri, headers: HeaderMap, body: Body) -> Result<Response> {
     let length = extract::most_bytes(&body, base::MAX_PAYLOAD);
     let memory = (length > FREE_BODY).then(|| session.lease(length));
     let memory = memory.transpose().map_err(Refusal::unsent)?;
@@ -31,7 +44,9 @@ pub async fn publish(
     let mut keys = headers.get_all("idempotency-key").iter();
     match (keys.next(), keys.next()) {
         (None, _) => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
-        (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), Time::Node, payload),
+        (Some(key), None) => {
+            session.publish_once(ONLY, topic, key.as_bytes(), time(&headers)?, payload)
+        }
         (Some(_), Some(_)) => return Err(invalid("send one Idempotency-Key").into()),
     }
     drop((body, memory));

@@ -93,6 +93,30 @@ async fn a_retry_is_refused_once_the_log_of_its_first_try_is_lost_or_restored() 
 }
 
 #[tokio::test]
+async fn a_retry_with_a_key_is_refused_once_the_log_of_its_first_try_is_lost() {
+    let mut node = Node::start();
+    let post = |node: &Node, key: &'static str| {
+        node.post("/v1/topics/a/messages", key).header("idempotency-key", key)
+    };
+    let retry = async |node: &Node, key, run: &str| {
+        send(post(node, key).header("ledgerpost-first-run", run)).await.0
+    };
+    let first = post(&node, "1").send().await.unwrap();
+    let run = first.headers()["ledgerpost-run"].to_str().unwrap();
+    node.restart();
+    assert_eq!(retry(&node, "1", "0").await, 201);
+    assert_eq!(retry(&node, "2", run).await, 201);
+    node.stop();
+    std::fs::remove_dir_all(node.home.path().join("data/idempotency")).unwrap();
+    node.restart();
+    for run in [run, "0", "none"] {
+        assert_eq!(retry(&node, "2", run).await, 400);
+    }
+    assert_eq!(send(post(&node, "3")).await.0, 201);
+    assert_eq!(history(&node).await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
 async fn a_full_table_takes_a_publish_whose_floor_frees_it() {
     let node = Node::with(|config, _| config.max_keys = 3);
     let (mut socket, _) = connect(&node).await;
