@@ -173,6 +173,16 @@ impl<E> Job<E> {
         )
     }
 
+    /// Whether it has a message under way to a topic that the room has left. No later one may pass that.
+    fn is_straggler(&self, room: &Room) -> bool {
+        let (Some(Side::Sending), Stage::Publishing(_, rest, _)) = (self.side(), &self.stage)
+        else {
+            return false;
+        };
+        let current = room.keyring.current.as_ref().map(Secret::id);
+        rest.iter().any(|it| matches!(it.source, Source::Messages(_, key) if key != current))
+    }
+
     /// Whether it has its turn at the log. One that is over has it until its account is changed.
     fn has_turn(&self) -> bool {
         match (&self.task, &self.stage) {
@@ -341,7 +351,8 @@ impl<E: Clone> Space<E> {
         let mut jobs = mem::take(&mut self.jobs);
         let mut turn = Turn::default();
         jobs.iter().for_each(|job| turn.update(job));
-        let (mut finished, mut is_send_held) = (Vec::new(), false);
+        let mut finished = Vec::new();
+        let mut is_send_held = jobs.iter().any(|job| job.is_straggler(&self.room));
         let mut earlier = BTreeSet::new();
         for job in &mut jobs {
             if let Some(side) = job.side() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
-use base::{Instant, Stamp};
+use base::{Instant, NodeId, Stamp};
 use bytes::Bytes;
 
 use super::api::{Done, Output, Source};
@@ -45,6 +45,8 @@ pub(super) struct Space<E> {
     pub log: Feed<E>,
     /// A private room has one for each key.
     pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
+    /// The nodes that have sent to each of those since the room last left one.
+    heard: BTreeSet<(KeyId, NodeId)>,
     pub jobs: Vec<Job<E>>,
     pub watch: Watch,
     pub next_move: Option<Move>,
@@ -79,6 +81,7 @@ impl<E: Clone> Space<E> {
             newcomers: BTreeSet::new(),
             log: Feed::new(Source::Log(room.id), room.address.log(&cx.network)),
             topics: BTreeMap::new(),
+            heard: BTreeSet::new(),
             jobs: Vec::new(),
             watch: Watch::default(),
             next_move: None,
@@ -187,7 +190,8 @@ impl<E: Clone> Space<E> {
         match source {
             Source::Inbox(_) | Source::Backup(_) => {}
             Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
-            Source::Messages(..) => {
+            Source::Messages(_, key) => {
+                key.into_iter().for_each(|key| self.await_stragglers(cx, key, origin));
                 // An author can sign for any node, so only a node that the room hears can carry what names another.
                 let is_heard = self.room.hears(&origin);
                 let own = (origin == cx.network.node).then(|| {
@@ -207,6 +211,20 @@ impl<E: Clone> Space<E> {
                     }
                     self.watch(cx, &message);
                     cx.push(Output::Keep(id, Box::new(message)));
+                }
+            }
+        }
+    }
+
+    /// A node sends under a new key only once its sends under others are answered. So its first message there
+    /// waits for a read of the topics that the room has just left, whose streams may be late.
+    fn await_stragglers(&mut self, cx: &mut Cx<E>, key: KeyId, origin: NodeId) {
+        let is_open = self.topics.get(&Some(key)).is_some_and(|it| it.open_until.is_some());
+        let may_pass = is_open && origin != cx.network.node && self.topics.len() > 1;
+        if may_pass && self.heard.insert((key, origin)) {
+            for (_, topic) in self.topics.iter_mut().filter(|it| *it.0 != Some(key)) {
+                if topic.left_at.and(topic.open_until).is_some() {
+                    topic.feed.catch_up(cx);
                 }
             }
         }
@@ -316,6 +334,7 @@ impl<E: Clone> Space<E> {
                 topic.left_at = Some(cx.now.instant);
                 topic.open_until = topic.open_until.map(|_| cx.now.instant + LINGER);
                 topic.feed.catch_up(cx);
+                self.heard.clear();
             }
             if topic.feed.is_finished() && !is_in_use {
                 topic.open_until = None;
