@@ -87,15 +87,27 @@ impl Unread {
         room: RoomId,
         position: Position,
     ) -> Result<()> {
-        let mark = model.messages.timeline.mark(room, position, account)?;
-        self.bounds.entry(room).and_modify(|it| *it = mark.since.max(*it));
-        model.driver.mark_read(account, room, mark);
+        self.put_mark(model, account, room, position)?;
         self.counts.note_mark(account, room, model.messages.timeline.next_number());
         model.accounts.note_news([account]);
         Ok(())
     }
 
-    /// Puts a new member's mark at `position`, unless the time of their join comes to the same.
+    /// The same, where no count changes.
+    fn put_mark(
+        &mut self,
+        model: &mut Model,
+        account: AccountId,
+        room: RoomId,
+        position: Position,
+    ) -> Result<()> {
+        let mark = model.messages.timeline.mark(room, position, account)?;
+        self.bounds.entry(room).and_modify(|it| *it = mark.since.max(*it));
+        model.driver.mark_read(account, room, mark);
+        Ok(())
+    }
+
+    /// Puts a new member's mark at `position`. The time of their join would not tell another timeline what was unread.
     pub(super) fn start_mark(
         &mut self,
         model: &mut Model,
@@ -103,17 +115,22 @@ impl Unread {
         room: RoomId,
         position: Position,
     ) -> Result<()> {
-        let (at, mut differs) =
+        if mark(model, account, room).is_some() {
+            return Ok(());
+        }
+        let (at, mut moves) =
             (model.driver.account(account).map_or(Position::ZERO, |it| it.mark(room)), false);
         let between = at.min(position) + 1..at.max(position) + 1;
         model.messages.timeline.walk(room, between, Direction::Newer, |_, author| {
-            differs = author != account;
-            !differs
+            moves = author != account;
+            !moves
         })?;
-        match mark(model, account, room) {
-            None if differs => self.replace_mark(model, account, room, position),
-            _ => Ok(()),
+        match moves {
+            true => self.set_mark(model, account, room, position)?,
+            false => self.put_mark(model, account, room, position)?,
         }
+        model.driver.save_account(account);
+        Ok(())
     }
 
     /// Once the room has been read, finds the place here of a mark from another timeline.

@@ -247,7 +247,6 @@ fn one_who_is_back_after_a_removal_is_not_denied_by_an_old_file_of_accounts() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as read")]
 fn a_slow_clocks_first_message_after_a_join_is_unread_though_the_timeline_is_lost() {
     Town::run(network(), async |town| {
         town.world().set_clock(RELAYS[0], -5000);
@@ -288,7 +287,6 @@ fn a_send_that_a_move_has_overtaken_reaches_a_node_that_starts_in_between() {
 }
 
 #[test]
-#[should_panic(expected = "it was overtaken")]
 fn a_send_that_is_on_its_way_as_the_room_moves_stays_before_its_senders_next() {
     Town::run(network(), async |town| {
         let (ada, bob, room) = town.pair("private").await;

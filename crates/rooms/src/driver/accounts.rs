@@ -413,7 +413,8 @@ impl<E: Clone> Driver<E> {
         self.cx.push(Output::AccountChanged(id));
     }
 
-    pub(super) fn save_account(&mut self, id: AccountId) {
+    /// Its marks then outlast the rooms' own file.
+    pub fn save_account(&mut self, id: AccountId) {
         self.cx.save(Slot::Account(id), self.accounts.get(&id).map(Account::save));
     }
 }
