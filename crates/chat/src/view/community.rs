@@ -133,9 +133,8 @@ impl<'a> View<'a> {
     /// The rule that the message breaks while it has this `text`.
     pub(super) fn fold(self, kept: &Kept, text: &str) -> Result<Option<Fold>> {
         let Some((room, community)) = self.community(kept.room) else { return Ok(None) };
-        let rooms::Message { post, sent_at, published, .. } = &kept.message;
         let before = community.slow_mode().map_or(Ok(None), |_| self.timeline.sent_before(kept))?;
-        Ok(room.fold(post, text, *published, before.map(|it| *sent_at - it)))
+        Ok(room.fold(&kept.message, text, before.map(|it| kept.message.sent_at - it)))
     }
 
     pub fn describe_community(

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use base::Stamp;
 
-use super::Room;
+use super::{Message, Room};
 use crate::community::{Community, Entry, Fold, Report, pass};
 use crate::record::{Ids, Post, Role, Signed};
 use crate::{AccountId, text};
+
+/// A message counts as sent no longer than this before its publish, since a modified node can name any time.
+const LATEST_RETRY: Duration = Duration::from_secs(24 * 3600);
 
 impl Room {
     /// `None` unless it is public, and has a channel or a rule.
@@ -38,16 +41,16 @@ impl Room {
         (now < end && !self.is_moderator(who)).then_some(end)
     }
 
-    /// The rule that a message breaks while it has this `text`. It was published `at` that time, and so long after its
-    /// author's last one.
+    /// The rule that a message breaks while it has this `text`. It was sent so long after its author's last one.
     pub fn fold(
         &self,
-        post: &Signed<Post>,
+        Message { post, sent_at, published, .. }: &Message,
         text: &str,
-        at: Stamp,
         gap: Option<Duration>,
     ) -> Option<Fold> {
         let community = self.community()?;
+        // Nodes may have different tries, which agree only on the time of the first.
+        let at = *sent_at.max(&(*published - LATEST_RETRY));
         let Some(channel) = community.channel(post.body.label.channel) else {
             return Some(Fold::NoChannel);
         };

@@ -49,8 +49,7 @@ fn room_of(world: &World, who: Who, room: RoomId) -> &Room {
 
 /// What becomes of each message that their node shows.
 fn folds(world: &World, who: Who, room: RoomId) -> Vec<Option<Fold>> {
-    let fold =
-        |it: &Message| room_of(world, who, room).fold(&it.post, text_of(it), it.published, None);
+    let fold = |it: &Message| room_of(world, who, room).fold(it, text_of(it), None);
     world.shown(who.node, room).into_iter().map(fold).collect()
 }
 
@@ -210,6 +209,22 @@ fn each_timeout_folds_what_was_sent_in_it_and_nothing_after_its_early_end() {
     world.lose_rooms(bob.node);
     world.run(10 * SECOND);
     assert_eq!(people.map(|it| room_of(&world, it, room).rules_version()), [version; 2]);
+}
+
+#[test]
+fn a_retry_within_a_day_is_folded_like_its_first_try() {
+    let (mut world, people @ [ada, bob]) = World::of(["ada", "bob"]);
+    let (room, _) = found(&mut world, &people);
+    world.act(ada, room, Action::Community(Order::TimeOut(bob.id, 60 * SECOND)));
+    world.run(5 * SECOND);
+    Modified::of(&world, bob, room).post(&mut world, "x", [].into(), Duration::ZERO);
+    world.run(5 * SECOND);
+    let first = world.shown(ada.node, room)[0];
+    let fold = |hours: u32| {
+        let retry = Message { published: first.sent_at + hours * 3600 * SECOND, ..first.clone() };
+        room_of(&world, ada, room).fold(&retry, "x", None)
+    };
+    assert_eq!([0, 23, 25].map(fold), [Some(Fold::Timeout), Some(Fold::Timeout), None]);
 }
 
 #[test]
