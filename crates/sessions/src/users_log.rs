@@ -60,6 +60,15 @@ impl Service {
         tokio::task::spawn_blocking(move || work(&service.users)).await.map_err(|_| too_late())
     }
 
+    /// Succeeds once the new token with this hash works on every sibling. Otherwise it ends, which frees its name.
+    pub async fn share_token(self: &Arc<Self>, token: users::Id) -> Result<(), Refusal> {
+        let shared = self.users.share().await;
+        if shared.is_err() {
+            self.with_users(move |users| users.withdraw(token)).await?;
+        }
+        shared
+    }
+
     /// Makes the user of this `name` and `token` with a link's `code`. Returns false if another try has.
     /// It must not be cancelled, or its claim would use the link up.
     pub async fn sign_up(
@@ -76,8 +85,8 @@ impl Service {
             let made = self.redeem(claim, name, deadline).await;
             if made.is_err() {
                 self.with_users(move |users| users.release(claim)).await?;
+                _ = tokio::time::timeout_at(deadline, self.users.share()).await;
             }
-            self.users.share().await;
             if !made.as_ref().is_err_and(|it| it.code == Code::Forbidden) {
                 return made;
             }

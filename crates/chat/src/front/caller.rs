@@ -89,7 +89,7 @@ impl Caller {
             Call::AddDevice { .. } => {
                 let device = self.ask(call).await?;
                 let token = chat.with_users(move |users| users.add_device(&owner, device)).await?;
-                chat.service.users.share().await;
+                chat.service.share_token(users::hash(&token.0)).await?;
                 Ok(json!({ "token": token }))
             }
             Call::RevokeDevice { name } => {
@@ -104,8 +104,7 @@ impl Caller {
             }
             Call::SignUpLink { .. } | Call::Import { .. } => {
                 let answer = self.ask(call).await?;
-                chat.service.users.share().await;
-                Ok(answer)
+                chat.service.users.share().await.map(|()| answer)
             }
             call => return self.run(call).await,
         };
@@ -220,7 +219,6 @@ impl Caller {
             addresses?;
         }
         let answer = self.ask(Call::Subscribe(target)).await?;
-        self.chat.service.users.share().await;
-        Ok(answer)
+        self.chat.service.users.share().await.map(|()| answer)
     }
 }

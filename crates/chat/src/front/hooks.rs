@@ -41,8 +41,8 @@ impl Caller {
         let secret = format!("{room}.{channel}.{}", Token::generate().0);
         let device = Device { rooms: Some(vec![room]), ..Device::unlimited(&name) };
         let (Self { chat, user, .. }, path) = (self, format!("/v1/hooks/{secret}"));
-        chat.with_users(move |users| users.add_hook(&user, device, &secret)).await?;
-        chat.service.users.share().await;
+        let hook = chat.with_users(move |users| users.add_hook(&user, device, &secret)).await?;
+        chat.service.share_token(hook).await?;
         Ok(json!({ "path": path }))
     }
 

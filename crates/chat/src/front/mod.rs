@@ -156,6 +156,8 @@ impl Chat {
         {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
         }
+        // Only a client that numbers its tries can get the token later.
+        self.service.users.share().await.or_else(|it| attempt.map_or(Ok(()), |_| Err(it)))?;
         Ok(json!({ "user": user.name, "token": token }))
     }
 

@@ -72,6 +72,27 @@ async fn a_token_works_on_every_sibling_until_any_of_them_revokes_it() {
 }
 
 #[tokio::test]
+async fn a_sibling_that_is_cut_off_gives_out_no_token_and_uses_up_no_name() {
+    let (cluster, _dir, [a, b, _]) = siblings(&[]).await;
+    let (ada, phone) = (Person::new(&a, "ada").await, json!({ "name": "phone" }));
+    let room = ada.call("create", json!({ "name": "Garden" })).await["room"].take();
+    let hook = json!({ "name": "builds", "room": room });
+    cluster.manifest().partition(&SIBLINGS[..1]).unwrap();
+    let (device, refused_hook, user) = tokio::join!(
+        ada.try_once("add_device", phone.clone()),
+        ada.try_once("add_hook", hook.clone()),
+        run(&a, &["user", "add", "bob"])
+    );
+    assert_eq!([code(device), code(refused_hook)], [Some(Code::Unavailable); 2]);
+    assert!(user.is_err(), "{user:?}");
+    cluster.manifest().heal().unwrap();
+    ada.call("add_hook", hook).await;
+    for person in [ada.device(phone).await, Person::new(&a, "bob").await] {
+        at(&person, &b).me().await;
+    }
+}
+
+#[tokio::test]
 async fn siblings_that_make_the_push_key_at_once_make_the_same() {
     let (_cluster, _dir, nodes) = siblings(&[]).await;
     let ada = Person::new(&nodes[0], "ada").await;

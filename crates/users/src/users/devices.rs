@@ -57,9 +57,9 @@ impl Users {
         self.add_device_as(user, device, hash(&token.0)).map(|()| token)
     }
 
-    /// The same for an incoming webhook.
-    pub fn add_hook(&self, user: &User, device: Device, secret: &str) -> Result<(), Refusal> {
-        self.add_device_as(user, device, hook_id(secret))
+    /// The same for an incoming webhook. Returns what stands for its token.
+    pub fn add_hook(&self, user: &User, device: Device, secret: &str) -> Result<Id, Refusal> {
+        self.add_device_as(user, device, hook_id(secret)).map(|()| hook_id(secret))
     }
 
     /// As [`admit`](Self::admit), for a hook.

@@ -118,11 +118,18 @@ impl Users {
         }
     }
 
-    /// Waits a little until siblings can read what this node has added.
-    pub async fn share(&self) {
-        if self.progress().has_siblings {
-            self.await_network(PATIENCE).await;
+    /// Succeeds once siblings can read what this node has added.
+    pub async fn share(&self) -> Result<(), Refusal> {
+        if !self.progress().has_siblings || self.await_network(3 * PATIENCE).await {
+            return Ok(());
         }
+        let problem = "that has not reached this node's siblings; retry, or turn to one of them";
+        Err(Refusal::new(Code::Unavailable, problem))
+    }
+
+    /// Ends a token that nobody has been given. Waits for the disk.
+    pub fn withdraw(&self, token: Id) {
+        self.end(&mut self.state.lock(), [token]);
     }
 
     /// Succeeds once all that has ended holds for them. The read shows that this node has not been removed.
