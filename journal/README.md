@@ -295,6 +295,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
 - [The node stamps, clients number their publishes, and no try is called void](the-node-stamps.md)
 - [Only memory vouches that a publish never came](memory-vouches-for-a-run.md)
+- [A retry with a key names the run of its first try](a-keyed-retry-names-its-run.md)
+- [A new stream heeds a retry's mark](a-new-stream-heeds-the-mark.md)
 - [A client moves to the sibling that answers](a-client-moves-to-who-answers.md)
 - [A hold for a sender's predecessor was built, and taken back](the-reader-holds-a-sender.md)
 - [A cursor speaks for one try of a message](a-cursor-speaks-for-one-try.md)
@@ -693,6 +695,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Set-ups that needed luck](set-ups-that-needed-luck.md)
 - [Failures of CI that came from set-ups](failures-that-came-from-set-ups.md)
 - [A second look at the known losses](a-second-look-at-known-losses.md)
+- [Five wrong answers in rooms and among siblings](five-wrong-answers-in-rooms.md)
 - [A node aborted when it could not print why it stopped](an-error-that-cannot-be-printed.md)
 - [Streams behind full lines were late, and lost nothing](streams-behind-full-lines.md)
 - [Two commands that set up one folder at once](two-commands-in-one-folder.md)
