@@ -131,12 +131,10 @@ impl<E: Clone> Driver<E> {
 
     /// Once an [inherited](Account::inherited) room is read, one whom only their role has brought back names
     /// their removals, as a join would.
-    pub(super) fn settle_inherited(&mut self) {
-        let is_read = |account: &Account, room| !account.is_catching_up && self.has_read(room);
-        let due = self.accounts.iter().flat_map(|(id, account)| {
-            account.inherited.iter().filter(|it| is_read(account, **it)).map(|room| (*id, *room))
-        });
-        for (id, room) in Vec::from_iter(due) {
+    pub(super) fn settle_inherited(&mut self, id: AccountId) {
+        let account = self.accounts.get(&id).filter(|it| !it.is_catching_up);
+        let rooms = account.into_iter().flat_map(|it| it.inherited.iter().copied());
+        for room in Vec::from_iter(rooms.filter(|it| self.has_read(*it))) {
             let (account, room) =
                 (self.accounts.get_mut(&id).expect("it is due"), &self.spaces[&room].room);
             let was_in = account.is_in(room);
@@ -215,7 +213,7 @@ impl<E: Clone> Driver<E> {
 
     /// For a mark that takes the place of another timeline's, or of none.
     pub fn save_marks_soon(&mut self) {
-        self.next_save = self.next_save.min(self.cx.now.instant + super::TICK);
+        self.next_save = self.next_save.min(self.cx.now.instant);
     }
 
     /// Returns whether the mark was taken.
@@ -326,6 +324,7 @@ impl<E: Clone> Driver<E> {
         change(self);
         if self.accounts[&id].crowding() < before {
             self.inboxes.entry(id).and_modify(|inbox| inbox.reset(&mut self.cx));
+            self.account_sweep.watch(id);
         }
     }
 
@@ -368,6 +367,7 @@ impl<E: Clone> Driver<E> {
         self.inboxes.insert(id, Feed::new(Source::Inbox(id), id.inbox(&self.cx.network)));
         self.backups.insert(id, Backup::new(&self.cx, &account));
         self.accounts.insert(id, account);
+        self.account_sweep.watch(id);
     }
 
     pub(super) fn seat_in(&mut self, room: Address, id: AccountId) {
@@ -402,7 +402,7 @@ impl<E: Clone> Driver<E> {
     /// Has the account's rooms hear of its name and its node.
     pub(super) fn announce(&mut self, id: AccountId) {
         for room in self.accounts[&id].rooms.keys() {
-            self.spaces.get_mut(room).into_iter().for_each(Space::hasten_upkeep);
+            self.spaces.get_mut(room).into_iter().for_each(|it| it.announce(id));
             self.touched.insert(*room);
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{Instant, Stamp};
 
 use super::api::{Output, Source, Ticket};
-use super::feed::Feed;
+use super::feed::{Feed, LONGEST_UNREAD};
 use super::space::upkeep_interval;
 use super::{Cx, Driver};
 use crate::backup::{Entry, Fact};
@@ -18,19 +18,27 @@ pub(super) struct Backup<E> {
     /// How long its keepers hold a message, once they have said.
     retention: Option<Duration>,
     publishing: Option<(Ticket, Vec<Entry>)>,
+    /// Its last upkeep has found entries to publish.
+    is_fading: bool,
     next_upkeep: Instant,
 }
 
 impl<E: Clone> Backup<E> {
     pub fn new(cx: &Cx<E>, account: &Account) -> Self {
         let feed = Feed::new(Source::Backup(account.id()), account.backup(&cx.network));
-        Self { feed, retention: None, publishing: None, next_upkeep: Instant(0) }
+        Self { feed, retention: None, publishing: None, is_fading: false, next_upkeep: Instant(0) }
     }
 
     pub fn set_retention(&mut self, retention: Duration) {
         if self.retention.replace(retention).is_none_or(|old| retention < old) {
             self.next_upkeep = Instant(0);
         }
+    }
+
+    /// Whether all that the time may bring can wait for minutes.
+    pub fn is_at_rest(&self, cx: &Cx<E>) -> bool {
+        let retention = self.retention.unwrap_or(cx.network.retention).min(cx.network.retention);
+        self.feed.is_at_rest() && !self.is_fading && retention >= LONGEST_UNREAD
     }
 
     pub fn drive(&mut self, cx: &mut Cx<E>, account: &mut Account) {
@@ -44,7 +52,8 @@ impl<E: Clone> Backup<E> {
             return;
         }
         self.next_upkeep = cx.now.instant + upkeep_interval(cx, retention);
-        if account.fading(cx.now.wall - retention / 2).is_empty() {
+        self.is_fading = !account.fading(cx.now.wall - retention / 2).is_empty();
+        if !self.is_fading {
             return;
         }
         // Those that will soon be due go along, so that a few publishes renew them all.
@@ -92,6 +101,7 @@ impl<E: Clone> Driver<E> {
                 }
                 Fact::Room(room, None) => {
                     self.end_dead_invitations(id, room);
+                    self.room_sweep.watch(room);
                     self.spaces
                         .get_mut(&room)
                         .into_iter()
@@ -103,6 +113,7 @@ impl<E: Clone> Driver<E> {
         if has_copies || has_news {
             self.save_account(id);
             self.backups.entry(id).and_modify(|it| it.next_upkeep = Instant(0));
+            self.account_sweep.watch(id);
         }
         // A join or a leave ends a mark, which must not come back from the other file.
         if let Some(account) = self.accounts.get(&id).filter(|_| has_news) {

@@ -114,6 +114,11 @@ impl<E: Clone> Feed<E> {
         self.stream.is_some() && !self.is_behind() && self.hold_up.is_none()
     }
 
+    /// Whether it only waits for the network: for its stream, or for a page of its first read.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_live() || (self.is_catching_up() && self.read.is_some())
+    }
+
     /// Its stream may be late.
     pub fn catch_up(&mut self, cx: &mut Cx<E>) {
         (self.is_behind, self.behind_since) = (true, cx.number());

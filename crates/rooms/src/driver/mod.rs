@@ -17,6 +17,8 @@ mod plan;
 mod recall;
 mod refresh;
 mod space;
+mod sweep;
+mod tick;
 mod twins;
 mod unclaimed;
 
@@ -33,7 +35,6 @@ pub use api::{
 };
 pub use twins::WATCH;
 
-use crate::community::MAX_SLOW_MODE;
 use crate::crypto::{Rng, Secret};
 use crate::record::Byline;
 use crate::room::{Carrier, Part};
@@ -45,14 +46,12 @@ use feed::{Feed, Need};
 use jobs::Task;
 use refresh::Refresh;
 use space::Space;
+use sweep::Sweep;
 
 /// A private message is sent only after a whole read of the log that began within this time. A stream
 /// would not do, since a quiet one can be late without a sign.
 pub const FRESH: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(500);
-/// Read marks are saved at once among the rows that may be lost, and this often with their accounts.
-const SAVE_MARKS: Duration = Duration::from_secs(60);
-
 /// The cursor of a stream of messages is saved this often at most. A start reads again what it has passed since.
 const SAVE_CURSOR: Duration = Duration::from_secs(5);
 /// At least so many of its own last posts come back to the node without a check.
@@ -70,7 +69,9 @@ pub struct Driver<E> {
     /// The rooms that have a damaged row. They get no space, so none of their rows is touched.
     unclaimed: unclaimed::Unclaimed,
     damaged: BTreeSet<RoomId>,
-    refreshes: Vec<Refresh>,
+    refreshes: BTreeMap<AccountId, Vec<Refresh>>,
+    /// The accounts whose refreshes the next poll looks at. The others wait for a page of their own, or for a tick.
+    refreshing: BTreeSet<AccountId>,
     unfinished: BTreeMap<AccountId, refresh::Unfinished>,
     blocked: Blocked,
     /// The rooms that have had an input since the last poll.
@@ -84,9 +85,15 @@ pub struct Driver<E> {
     /// Those that have just been saved, each with when it may be again, and whether it has moved since.
     lagging: BTreeMap<Source, (Instant, bool)>,
     next_tick: Instant,
+    /// The wall's time at the last.
+    ticked: Stamp,
+    room_sweep: Sweep<RoomId>,
+    account_sweep: Sweep<AccountId>,
     /// The accounts with changes that can wait to be saved, such as read marks, and when they will be.
     marked: BTreeSet<AccountId>,
     next_save: Instant,
+    /// Those whose time has come.
+    saving: BTreeSet<AccountId>,
 }
 
 /// What every part of the driver borrows.
@@ -201,6 +208,7 @@ impl<E: Clone> Driver<E> {
             spaces,
             damaged,
             refreshes,
+            refreshing: BTreeSet::new(),
             unfinished: BTreeMap::new(),
             unclaimed: Default::default(),
             blocked,
@@ -210,8 +218,12 @@ impl<E: Clone> Driver<E> {
             added: Vec::new(),
             lagging: BTreeMap::new(),
             next_tick,
+            ticked: now.wall,
+            room_sweep: Sweep::new(),
+            account_sweep: Sweep::new(),
             marked,
             next_save,
+            saving: BTreeSet::new(),
         };
         let (mut rows, mut bad_keys) = (BTreeMap::<Slot, _>::new(), Vec::new());
         for (key, value) in saved {
@@ -240,6 +252,7 @@ impl<E: Clone> Driver<E> {
         }
         let deserted = driver.spaces.iter().filter(|(_, space)| space.is_deserted());
         driver.unclaimed.rooms = deserted.map(|it| *it.0).collect();
+        driver.room_sweep.watch_all(&driver.spaces);
         driver.spaces.values_mut().for_each(|it| it.restore(&mut driver.cx, &driver.accounts));
         late.into_iter().for_each(|(slot, value)| driver.load_or_spare(slot, value));
         if !knows_grounds || driver.cx.spared.contains(&Slot::Blocked) {
@@ -332,7 +345,11 @@ impl<E: Clone> Driver<E> {
     pub fn set_network(&mut self, network: Network) {
         if network.directory.version() != self.cx.network.directory.version() {
             self.spaces.values_mut().for_each(|space| space.room.recheck_nodes());
+            self.room_sweep.watch_all(&self.spaces);
             self.next_tick = Instant(0);
+        }
+        if network.retention < self.cx.network.retention {
+            self.watch_all();
         }
         self.cx.network = network;
     }
@@ -627,6 +644,7 @@ impl<E: Clone> Driver<E> {
     }
 
     pub fn on_stream_end(&mut self, ticket: Ticket) {
+        self.watch_source(ticket.source);
         if let Some((feed, cx)) = self.feed(ticket.source) {
             feed.on_stream_end(cx, ticket, None);
         }
@@ -634,12 +652,14 @@ impl<E: Clone> Driver<E> {
 
     /// The same, if it came faster than the node took it in. Pages come only as they are asked for.
     pub fn on_overrun(&mut self, ticket: Ticket) {
+        self.watch_source(ticket.source);
         touch(&mut self.spaces, &mut self.touched, ticket.source);
         self.feed(ticket.source).into_iter().for_each(|(feed, _)| feed.on_overrun(ticket));
     }
 
     /// The same, if the network has refused it.
     pub fn on_stream_refused(&mut self, ticket: Ticket, refusal: E) {
+        self.watch_source(ticket.source);
         if let Some((feed, cx)) = self.feed(ticket.source) {
             feed.on_stream_end(cx, ticket, Some(refusal));
         }
@@ -648,31 +668,9 @@ impl<E: Clone> Driver<E> {
     /// Does the work that inputs and the time have left. What the outputs store belongs in one transaction.
     pub fn poll(&mut self, now: Now) -> Vec<Output<E>> {
         self.cx.now = now;
-        for id in mem::take(&mut self.added) {
-            self.inboxes.entry(id).and_modify(|it| it.drive(&mut self.cx, true));
-            if let Some((backup, account)) =
-                self.backups.get_mut(&id).zip(self.accounts.get_mut(&id))
-            {
-                backup.drive(&mut self.cx, account);
-            }
-        }
+        mem::take(&mut self.added).into_iter().for_each(|id| self.drive_account(id));
         if now.instant >= self.next_tick {
-            self.next_tick = now.instant + TICK;
-            self.inboxes.values_mut().for_each(|inbox| inbox.drive(&mut self.cx, true));
-            for (id, account) in &mut self.accounts {
-                self.backups.entry(*id).and_modify(|it| it.drive(&mut self.cx, account));
-            }
-            self.settle_inherited();
-            self.end_claims();
-            let restless = self.spaces.iter().filter(|(_, it)| !it.is_at_rest(&self.cx));
-            self.touched.extend(restless.map(|it| *it.0));
-            let ended = self.lagging.extract_if(.., |_, it| it.0 <= now.instant);
-            self.moved.extend(ended.filter(|(_, it)| it.1).map(|it| it.0));
-        }
-        if now.instant >= self.next_save {
-            self.next_save = now.instant + SAVE_MARKS;
-            self.cx.last_sent.retain(|_, (at, _)| now.instant < *at + MAX_SLOW_MODE);
-            mem::take(&mut self.marked).into_iter().for_each(|id| self.save_account(id));
+            self.tick();
         }
         while let Some(room) = self.touched.pop_first() {
             let Some(space) = self.spaces.get_mut(&room) else { continue };
@@ -681,6 +679,9 @@ impl<E: Clone> Driver<E> {
                 self.working.remove(&room);
             } else {
                 self.working.insert(room);
+            }
+            if space.needs_watching(&self.cx) {
+                self.room_sweep.watch(room);
             }
             let is_kept = now.instant < space.kept_until || self.unclaimed.rooms.contains(&room);
             if finished.is_empty() && space.is_deserted() && !is_kept {
@@ -712,6 +713,10 @@ impl<E: Clone> Driver<E> {
             // Each start would otherwise write a row for every account.
             Source::Inbox(_) if messages.is_empty() => {}
             _ => _ = self.moved.insert(source),
+        }
+        if let Source::Inbox(id) | Source::Backup(id) = source {
+            self.account_sweep.watch(id);
+            self.refreshing.insert(id);
         }
         let messages = messages.iter().filter(|it| it.verified);
         if let Source::Inbox(id) = source {

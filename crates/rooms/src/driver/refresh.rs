@@ -41,7 +41,7 @@ impl<E: Clone> Driver<E> {
         unread: Vec<Source>,
         rooms: Vec<RoomId>,
     ) -> Result<(), Error<E>> {
-        if self.refreshes.iter().filter(|it| it.account == account).count() >= MAX_REFRESHES {
+        if self.refreshes.get(&account).is_some_and(|it| it.len() >= MAX_REFRESHES) {
             return Err(Error::Busy);
         }
         let now = self.cx.now.instant;
@@ -49,12 +49,16 @@ impl<E: Clone> Driver<E> {
         let last_try = if rooms.is_empty() { None } else { self.unfinished.remove(&account) };
         let (number, deadline) =
             (last_try.map_or(self.cx.number(), |it| it.number), now + PATIENCE);
-        self.refreshes.push(Refresh { call, account, number, deadline, unread, rooms });
+        let refresh = Refresh { call, account, number, deadline, unread, rooms };
+        self.refreshes.entry(account).or_default().push(refresh);
+        self.refreshing.insert(account);
         Ok(())
     }
 
     pub(super) fn drive_refreshes(&mut self) {
-        for mut refresh in mem::take(&mut self.refreshes) {
+        let due = mem::take(&mut self.refreshing).into_iter();
+        for mut refresh in Vec::from_iter(due.filter_map(|it| self.refreshes.remove(&it)).flatten())
+        {
             let result = match self.read_for(&mut refresh) {
                 Err(error) => Err(Error::Network(error)),
                 Ok(()) if refresh.unread.is_empty() && refresh.rooms.is_empty() => Ok(Done::Ok),
@@ -66,7 +70,10 @@ impl<E: Clone> Driver<E> {
                     Err(Error::Stale)
                 }
                 Ok(()) => {
-                    self.refreshes.push(refresh);
+                    let has_logs = refresh.unread.iter().any(|it| matches!(it, Source::Log(_)));
+                    let is_of_rooms = has_logs || !refresh.rooms.is_empty();
+                    self.refreshing.extend(is_of_rooms.then_some(refresh.account));
+                    self.refreshes.entry(refresh.account).or_default().push(refresh);
                     continue;
                 }
             };

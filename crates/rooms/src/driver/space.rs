@@ -15,8 +15,9 @@ use super::jobs::{Finished, Job, Task};
 use super::moves::Move;
 use super::twins::Watch;
 use super::{Accounts, Cx, Slot};
+use crate::record::Role;
 use crate::room::Carrier;
-use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, RecordId, Room};
+use crate::{Account, AccountId, KeyId, Kind, MAX_KEYS, Message, RecordId, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 pub(super) const LINGER: Duration = Duration::from_secs(60);
@@ -55,6 +56,12 @@ pub(super) struct Space<E> {
     /// This node renews a record whose latest copy has had this part of the retention.
     patience: f64,
     next_upkeep: Instant,
+    /// That has something to follow up, or to try again.
+    awaits_upkeep: bool,
+    /// The last had a member to pay for the room's own needs.
+    had_payer: bool,
+    /// They may need a new presence before the next.
+    announced: BTreeSet<AccountId>,
     pub expiry: Expiry,
     pub entrance: Option<Entrance<E>>,
     /// All its topics have been read since the start, or were finished before it.
@@ -88,6 +95,9 @@ impl<E: Clone> Space<E> {
             owed: None,
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
+            awaits_upkeep: false,
+            had_payer: false,
+            announced: BTreeSet::new(),
             expiry: Expiry::default(),
             entrance: None,
             has_read: false,
@@ -127,8 +137,17 @@ impl<E: Clone> Space<E> {
         }
     }
 
-    pub fn hasten_upkeep(&mut self) {
+    fn hasten_upkeep(&mut self) {
         self.next_upkeep = Instant(0);
+    }
+
+    /// The account has a new name, or has just caught up. At a start all do, and an upkeep looks at every member.
+    pub fn announce(&mut self, account: AccountId) {
+        if self.had_payer && self.room.role(account) < Some(Role::Moderator) {
+            self.announced.insert(account);
+        } else {
+            self.hasten_upkeep();
+        }
     }
 
     /// Whether a read is under way that may bring messages from before those that have just come.
@@ -157,11 +176,10 @@ impl<E: Clone> Space<E> {
     /// Whether time alone gives it nothing to do before its next upkeep.
     pub fn is_at_rest(&self, cx: &Cx<E>) -> bool {
         let is_calm = |(key, it): (&Option<KeyId>, &MessageTopic<E>)| {
-            it.feed.is_live() && (it.open_until.is_none() || is_in_use(&self.room, *key))
+            it.feed.is_at_rest() && (it.open_until.is_none() || is_in_use(&self.room, *key))
         };
-        cx.now.instant < self.next_upkeep
-            && self.has_read
-            && !self.is_held_up
+        let is_up_to_date = || cx.now.instant < self.next_upkeep && self.topics.iter().all(is_calm);
+        !self.is_held_up
             && self.jobs.is_empty()
             && !self.accounts.is_empty()
             && self.entrance.is_none()
@@ -170,8 +188,13 @@ impl<E: Clone> Space<E> {
             && !self.awaits_move(cx)
             && self.room.is_settled()
             && (LONGEST_UNREAD..=cx.network.retention).contains(&self.room.retention(&cx.network))
-            && self.log.is_live()
-            && self.topics.iter().all(is_calm)
+            && self.log.is_at_rest()
+            && (!self.log.has_been_read() || is_up_to_date())
+    }
+
+    /// Whether it cannot wait for its turn in the [sweep](super::sweep).
+    pub fn needs_watching(&self, cx: &Cx<E>) -> bool {
+        self.awaits_upkeep || !self.is_at_rest(cx)
     }
 
     pub fn is_deserted(&self) -> bool {
@@ -236,6 +259,11 @@ impl<E: Clone> Space<E> {
         self.read_news(cx);
         if self.log.has_been_read() && cx.now.instant >= self.next_upkeep {
             self.upkeep(cx, accounts);
+            self.awaits_upkeep = self.owed.is_some() || self.jobs.iter().any(Job::is_upkeep);
+        }
+        if !self.announced.is_empty() && self.log.has_been_read() {
+            let announced = std::mem::take(&mut self.announced);
+            self.renew(cx, &self.members(&announced, accounts), None);
         }
         self.part_twins(cx, accounts);
         self.plan_move(cx, accounts);
@@ -300,6 +328,8 @@ impl<E: Clone> Space<E> {
         {
             self.next_upkeep = self.next_upkeep.min(cx.now.instant + wait);
         }
+        // Letters may be owed, or records unconfirmed.
+        self.awaits_upkeep |= settled.has_changed;
         if settled.must_reread {
             self.log.reset(cx);
         }
@@ -380,29 +410,38 @@ impl<E: Clone> Space<E> {
         if self.jobs.iter().any(Job::is_upkeep) {
             return;
         }
-        let (room, due) = (&self.room, self.due(cx));
-        let members = self
-            .accounts
-            .iter()
-            .filter_map(|id| accounts.get(id))
-            .filter(|it| it.is_in(room) && !it.is_catching_up);
-        let members: Vec<_> = members.collect();
+        let members = self.members(&self.accounts, accounts);
+        self.announced.clear();
+        self.had_payer = !members.is_empty();
         // They take turns to pay for the room's own needs.
         let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);
+        let payer = members.get(payer).map(|it| it.id());
         // A node whose members were all removed may be the only one that has read so.
-        let witness = members.get(payer).map(|it| it.id()).or(self.accounts.first().copied());
-        let needy = members.into_iter().enumerate().filter(|(index, account)| {
-            let mut draft = Draft::new(cx, room, account, due);
-            draft.upkeep(*index == payer);
-            !draft.is_empty()
-        });
-        for account in needy.map(|(_, account)| account.id()).collect::<Vec<_>>() {
-            _ = self.enqueue(cx, None, account, Task::Upkeep);
-        }
+        let witness = payer.or(self.accounts.first().copied());
+        self.renew(cx, &members, payer);
         self.follow_up(cx, accounts);
         if let Some(account) = witness.filter(|_| !self.room.unconfirmed.is_empty()) {
             let task = Task::Confirm(self.room.unconfirmed.clone(), Done::Ok);
             _ = self.enqueue(cx, None, account, task);
+        }
+    }
+
+    /// Those of these that are in the room, and up to date.
+    fn members<'a>(&self, ids: &BTreeSet<AccountId>, accounts: &'a Accounts) -> Vec<&'a Account> {
+        let all = ids.iter().filter_map(|id| accounts.get(id));
+        all.filter(|it| it.is_in(&self.room) && !it.is_catching_up).collect()
+    }
+
+    /// Gives a job to each of these who has something to publish.
+    fn renew(&mut self, cx: &mut Cx<E>, members: &[&Account], payer: Option<AccountId>) {
+        let due = self.due(cx);
+        for account in members {
+            let mut draft = Draft::new(cx, &self.room, account, due);
+            draft.upkeep(Some(account.id()) == payer);
+            if !draft.is_empty() {
+                _ = self.enqueue(cx, None, account.id(), Task::Upkeep);
+                self.awaits_upkeep = true;
+            }
         }
     }
 }

@@ -243,6 +243,7 @@ impl<E: Clone> Driver<E> {
     /// After a start, a node that has siblings gives it the kept messages of the last [`WATCH`], whose twins may yet come.
     pub fn watch(&mut self, room: RoomId, message: &Message) {
         self.spaces.get_mut(&room).into_iter().for_each(|it| it.watch(&self.cx, message));
+        self.room_sweep.watch(room);
     }
 }
 

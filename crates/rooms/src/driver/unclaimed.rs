@@ -26,7 +26,8 @@ impl<E: Clone> Driver<E> {
 
     pub(super) fn end_claims(&mut self) {
         let Unclaimed { rooms, marks, awaits_accounts } = &mut self.unclaimed;
-        if !*awaits_accounts && !self.accounts.values().any(|it| it.is_catching_up) {
+        let has_any = !rooms.is_empty() || !marks.is_empty();
+        if has_any && !*awaits_accounts && !self.accounts.values().any(|it| it.is_catching_up) {
             rooms.clear();
             marks.clear();
         }
