@@ -30,6 +30,8 @@ pub struct Database {
     /// It was [opened](Self::open_plain) so.
     is_plain: bool,
     writes: Cell<Writes>,
+    /// Its open transaction only [reads](Self::begin_reads).
+    is_reading: Cell<bool>,
     syncs: Cell<u64>,
     /// That of the last transaction, if it has a [log](wal).
     serial: Cell<Option<i32>>,
@@ -140,8 +142,9 @@ impl Database {
     }
 
     fn new(path: &Path, connection: Connection) -> Self {
-        let (is_plain, writes, syncs, serial, damage, deferred) = Default::default();
-        Self { path: path.into(), connection, is_plain, writes, syncs, serial, damage, deferred }
+        let (is_plain, writes, is_reading, syncs, serial, damage, deferred) = Default::default();
+        let path = path.into();
+        Self { path, connection, is_plain, writes, is_reading, syncs, serial, damage, deferred }
     }
 
     /// Names the file in any error.
@@ -196,12 +199,21 @@ impl Database {
 
     fn end_transaction(&self, sql: &str) -> Result<()> {
         self.naming(|| {
-            if self.connection.is_autocommit() {
-                Ok(())
-            } else {
-                Ok(self.connection.execute_batch(sql)?)
+            self.is_reading.set(false);
+            if !self.connection.is_autocommit() {
+                self.connection.prepare_cached(sql)?.execute([])?;
             }
+            Ok(())
         })
+    }
+
+    /// Until the next commit, reads share one lock on the file. To take it costs more than most of them do.
+    pub fn begin_reads(&self) -> Result<()> {
+        if self.connection.is_autocommit() {
+            self.naming(|| Ok(self.connection.prepare_cached("BEGIN")?.execute([])?))?;
+            self.is_reading.set(true);
+        }
+        Ok(())
     }
 
     fn is_deleted(&self) -> bool {
@@ -209,6 +221,10 @@ impl Database {
     }
 
     fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
+        // A transaction that has read could not wait for another program's lock.
+        if self.is_reading.get() {
+            self.end_transaction("COMMIT")?;
+        }
         if self.connection.is_autocommit() {
             self.connection.execute_batch(&format!("BEGIN; {}", self.next_stamp()))?;
         }

@@ -35,8 +35,18 @@ impl Timeline {
                 found.is_some_and(|it| it < copy.published)
             }
         };
-        self.outliving.extend(is_outliving.then_some(room));
+        if is_outliving {
+            self.outliving.insert(room);
+            let sql = "INSERT OR IGNORE INTO outliving VALUES (?)";
+            self.database.write(sql, [self.room(room).key])?;
+        }
         Ok(found.is_some())
+    }
+
+    /// False if it surely has none that is [outlived](Self::outlived). To find those reads all its amendments.
+    pub fn may_have_outlived(&self, room: RoomId) -> Result<bool> {
+        let sql = "SELECT 1 FROM outliving WHERE room = ?";
+        Ok(self.database.one(sql, [self.room(room).key], |_| Ok(()))?.is_some())
     }
 
     /// Those that are shown, of shown messages. Edits that were last published before `due` come first, and then the oldest.

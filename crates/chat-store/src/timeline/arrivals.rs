@@ -187,6 +187,7 @@ impl Timeline {
         let values = (self.room(id).key, account.0.0, passed, last, lowest);
         self.number = self.number + self.database.write(sql, values)? as u64;
         let owed = self.number_in(id)?;
+        self.room_mut(id)?.owed = owed;
         self.set_arrival(self.room(id).key, account, Arrival { passed: None, owed, ..arrival })
     }
 
@@ -199,7 +200,9 @@ impl Timeline {
         most: usize,
     ) -> Result<(Vec<Numbered>, Number)> {
         self.merge(rooms, after, self.number, most, |room, through| {
-            if self.last_arrival(room, account).is_none_or(|it| it.owed <= after) {
+            if self.room(room).owed <= after
+                || self.last_arrival(room, account).is_none_or(|it| it.owed <= after)
+            {
                 return self.since(room, after, through, most);
             }
             let sql = "SELECT number, rowid FROM posts WHERE room = ?1 AND number > ?3 AND number <= ?4
@@ -214,7 +217,11 @@ impl Timeline {
     }
 
     pub(super) fn forget_arrivals(&mut self, room: i64) -> Result<()> {
-        self.arrivals.retain(|key, _| key.1 != room);
+        let sql = "SELECT account FROM arrivals WHERE room = ?";
+        let accounts = self.database.all(sql, [room], |row| Ok(row.get(0).ok()))?;
+        for account in accounts.into_iter().flatten() {
+            self.arrivals.remove(&(AccountId(NodeId(account)), room));
+        }
         self.database.write("DELETE FROM arrivals WHERE room = ?", [room]).map(drop)
     }
 

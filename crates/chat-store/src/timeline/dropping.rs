@@ -54,6 +54,7 @@ impl Timeline {
                 "reviews",
                 "expiries",
                 "inherited",
+                "outliving",
                 "forgotten",
             ] {
                 self.database.write(&format!("DELETE FROM {table} WHERE room = ?"), [key])?;

@@ -124,10 +124,10 @@ impl Timeline {
                 self.unindexed.insert(kept.room);
                 let row = (self.room(kept.room).key, kept.position.map(integer));
                 self.database.write("REPLACE INTO unindexed VALUES (?, ?)", row)?;
-                return Ok(self.add_terms(kept, text, &[]));
+                return self.add_terms(kept, text, &[]);
             }
         }
-        Ok(self.add_terms(kept, text, &words(kept, text)))
+        self.add_terms(kept, text, &words(kept, text))
     }
 
     /// Indexes one message that was left for later. Returns whether there may be more.
@@ -148,28 +148,30 @@ impl Timeline {
         self.database.write(sql, [key, integer(position)])?;
         if let Some(kept) = self.shown_at(room, position)?.filter(Kept::is_placed) {
             let text = self.text(&kept)?.0.unwrap_or_default();
-            self.add_terms(&kept, &text, &words(&kept, &text));
+            self.add_terms(&kept, &text, &words(&kept, &text))?;
             self.database.flush()?;
         }
         Ok(true)
     }
 
-    fn add_terms(&self, kept: &Kept, text: &str, words: &[String]) -> BTreeSet<Mention> {
+    fn add_terms(&self, kept: &Kept, text: &str, words: &[String]) -> Result<BTreeSet<Mention>> {
         let (room, post) = (self.room(kept.room).key, &kept.message.post);
         let (mentions, start) = (text::mentions(&post.body.content, text), word(room, ""));
         let answered = post.body.content.answers().map(|(to, _)| reply(room, to));
-        let others = mentions.iter().map(|it| mention(room, it)).chain([author(room, post.author)]);
+        let position = kept.position.expect("only a placed message is indexed");
+        let called = Vec::from_iter(mentions.iter().map(|it| mention(room, it)));
+        self.set_mentions(position, &called)?;
+        let others = called.into_iter().chain([author(room, post.author)]);
         let mut terms = String::with_capacity(2 * text.len() + 64);
         words.iter().for_each(|word| terms.extend([&start, word, " "]));
         others.chain(answered).for_each(|term| terms.extend([&term, " "]));
-        let position = kept.position.expect("only a placed message is indexed");
         // FTS5 begins a segment whenever a row is below the last, or another statement comes between.
         self.database.defer(
             "REPLACE INTO words (rowid, terms) VALUES (?, ?)",
             integer(position),
             terms,
         );
-        mentions
+        Ok(mentions)
     }
 
     /// Gives the positions and ids of the shown replies `below` a position, the latest first, while `take` wants more.
@@ -207,10 +209,10 @@ impl Timeline {
         positions: Range<Position>,
         mut take: impl FnMut(Position, AccountId) -> bool,
     ) -> Result<()> {
-        if query.phrases.is_empty()
-            && query.author.is_none()
-            && let Some(all) = self.recent_from(room, positions.start)
-        {
+        if query.phrases.is_empty() && query.author.is_none() {
+            let Some(all) = self.recent_from(room, positions.start) else {
+                return self.walk_mentions(room, query, positions, take);
+            };
             for (position, Post { kept, mentions, .. }) in
                 all.rev().filter(|it| it.0 < positions.end)
             {
@@ -275,7 +277,7 @@ fn reply(room: i64, to: RecordId) -> String {
     format!("{room}r{to}")
 }
 
-fn mention(room: i64, mention: &Mention) -> String {
+pub(super) fn mention(room: i64, mention: &Mention) -> String {
     match mention {
         Mention::Name(name) => format!("{room}n{name}"),
         Mention::ShortId(digits) => format!("{room}i{digits}"),

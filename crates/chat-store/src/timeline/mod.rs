@@ -20,6 +20,7 @@ mod index;
 mod labels;
 mod lookup;
 mod marks;
+mod mentions;
 mod reading;
 mod recent;
 mod retractions;
@@ -144,6 +145,12 @@ const SCHEMA: &str = "
             instr(substr(part.record, 105), CAST('@' AS BLOB)) OR instr(substr(part.record, 105), CAST('|' AS BLOB))
             OR instr(part.record, CAST('＠' AS BLOB)) OR substr(part.record, -49, 1) = x'01');
     CREATE TABLE IF NOT EXISTS knows_mentions (unused INTEGER);
+    -- The rooms in which a message has outlived an edit or a reaction. Earlier releases looked at each start.
+    CREATE TABLE IF NOT EXISTS outliving AS SELECT DISTINCT it.room FROM posts it INDEXED BY amendments
+        CROSS JOIN posts message INDEXED BY by_id ON message.room = it.room AND message.id = it.target
+        LEFT JOIN copies ON copies.room = it.room AND copies.id = it.target
+        WHERE it.target IS NOT NULL AND it.published < max(message.published, ifnull(copies.published, 0));
+    CREATE UNIQUE INDEX IF NOT EXISTS outliving_rooms ON outliving (room);
 ";
 /// A later time counts as this one, in the year 2184, so that there is always a position above it.
 const LATEST: Position = Position(rooms::MAX_POSITION / 4 * 3);
@@ -236,6 +243,8 @@ pub struct Room {
     time: Stamp,
     /// The last number that it has given out, or that of the start.
     pub number: Number,
+    /// No account is [owed](arrivals) a later one.
+    owed: Number,
     /// The last that it has given to its history since the start.
     pub history_number: Number,
     /// Rises whenever what it shows changes, other than at its end.
@@ -264,6 +273,7 @@ impl Timeline {
             tracing::warn!("{path} cannot shrink until a start finds room for two more copies");
         }
         let threaded = labels::prepare(&database)?;
+        mentions::prepare(&database)?;
         take_back_wild_positions(&database)?;
         // A file that has runs and no such row began its numbers at the time.
         let sql = "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), ?
@@ -289,9 +299,9 @@ impl Timeline {
             let end = Position(unsigned(row, 3)?.max(unsigned(row, 11)?).unwrap_or(0));
             let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(now.0));
             let dropped = Position(unsigned(row, 6)?.unwrap_or(0));
-            let room = Room { is_inherited: row.get(7)?, number: first, ..Room::default() };
+            let room = Room { number: first, owed: first, ..Room::default() };
             anyhow::Ok((
-                Room { key, has_history, end, dropped, time, ..room },
+                Room { key, has_history, is_inherited: row.get(7)?, end, dropped, time, ..room },
                 row.get::<_, bool>(5)?,
                 row.get::<_, bool>(8)?,
                 row.get::<_, bool>(9)?,

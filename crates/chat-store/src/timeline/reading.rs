@@ -1,5 +1,6 @@
 //! Finds posts: by their ids, their positions and their numbers.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -66,10 +67,14 @@ impl Timeline {
     }
 
     pub fn row(&self, room: RoomId, row: i64) -> Result<Kept> {
+        self.borrow_row(room, row).map(Cow::into_owned)
+    }
+
+    pub fn borrow_row(&self, room: RoomId, row: i64) -> Result<Cow<'_, Kept>> {
         if let Some(kept) = self.recent_row(room, row) {
-            return Ok(kept.clone());
+            return Ok(Cow::Borrowed(kept));
         }
-        self.find(room, "WHERE rowid = ?", [row])?.context(Damaged(room))
+        self.find(room, "WHERE rowid = ?", [row])?.context(Damaged(room)).map(Cow::Owned)
     }
 
     /// Gives `take` the position and the author of each shown message in a range, while it returns true.

@@ -174,7 +174,7 @@ fn a_late_message_stays_unread_while_those_just_before_it_expire() {
 
 #[test]
 fn only_the_latest_amendments_that_a_message_outlives_are_renewed_and_they_expire_with_it() {
-    let (mut timeline, _dir) = open();
+    let (mut timeline, dir) = open();
     let message = post(1, 9 * HOUR, Content::Text("first".into()));
     let id = message.post.id;
     let react =
@@ -194,9 +194,16 @@ fn only_the_latest_amendments_that_a_message_outlives_are_renewed_and_they_expir
     keep(&mut timeline, &message, 9);
     all.iter().for_each(|it| keep(&mut timeline, it, 8));
     assert!(timeline.outliving.is_empty() && outlived(&timeline).is_empty());
+    assert!(!timeline.may_have_outlived(ROOM).unwrap());
     keep(&mut timeline, &message, 2);
     timeline.expire(ROOM, clock::wall_clock() - 3 * HOUR, &[].into()).unwrap();
-    assert!(timeline.outliving.contains(&ROOM));
+    assert!(timeline.outliving.contains(&ROOM) && timeline.may_have_outlived(ROOM).unwrap());
+    // As an earlier release has left it.
+    timeline.database.write("DROP TABLE outliving", []).unwrap();
+    timeline.commit().unwrap();
+    drop(timeline);
+    let mut timeline = Timeline::open(&dir.path().join(FILE), Clock::machine(), 1).unwrap();
+    assert!(timeline.may_have_outlived(ROOM).unwrap());
     assert_eq!(outlived(&timeline), [all[1].post.id, all[4].post.id]);
     keep(&mut timeline, &all[1], 1);
     assert_eq!(outlived(&timeline), [all[4].post.id]);

@@ -98,7 +98,9 @@ impl Engine {
 
     /// The node has read the room to its end.
     fn on_read(&mut self, room: RoomId, entered: Option<Entered>) -> Result<()> {
-        self.edits.watch(room);
+        if self.model.messages.timeline.may_have_outlived(room)? {
+            self.edits.watch(room);
+        }
         let history = self.unread.end_history(&mut self.model, room, entered)?;
         for &(account, end) in &history.ends {
             self.notifier.lower_floor(&self.model, account, room, end)?;
