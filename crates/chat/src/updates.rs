@@ -143,7 +143,7 @@ impl News {
             view.timeline.news_for(asker.account, &rooms, after, MAX_POSTS)?;
         let (mut bytes, mut told) = (0, Told::new());
         for (number, room, row) in found {
-            let kept = view.timeline.row(room, row)?;
+            let kept = view.timeline.borrow_row(room, row)?;
             if let Some(login) = login.filter(|login| precedes(view, &kept, login)) {
                 // A join counts all before it as read.
                 let is_unread = kept.message.post.body.content.amendment().is_none()
@@ -158,10 +158,10 @@ impl News {
             {
                 continue;
             }
-            let joined = view.account().rooms[&room].at;
-            let arrival = view.timeline.arrival(room, asker.account, joined);
+            let arrival =
+                || view.timeline.arrival(room, asker.account, view.account().rooms[&room].at);
             updates.rebuilt |=
-                number != kept.number && arrival.is_some_and(|it| kept.number <= it.closed);
+                number != kept.number && arrival().is_some_and(|it| kept.number <= it.closed);
             let encodings = &mut self.encodings;
             bytes += tell(view, after, &kept, login.is_some(), encodings, &mut told, &mut updates)?;
             if let Some(deleted) = updates.deleted.last_mut().filter(|_| login.is_some())
@@ -183,7 +183,9 @@ impl News {
             resuming.push_front((updates.cursor, asker.user.token_hash, time));
         }
         let is_live = |room| view.driver.is_following(room) && view.uplink.hold_up(room).is_none();
-        updates.resume = view.resume().filter(|_| !updates.more && view.open_rooms().all(is_live));
+        let is_closed = |room| view.driver.room(asker.account, room).is_err();
+        let has_all = || !updates.more && view.rooms().all(|it| is_live(it) || is_closed(it));
+        updates.resume = view.resume().filter(|_| has_all());
         if rebuilt && updates.more {
             self.repeats.insert(asker.account, last);
         }
@@ -340,7 +342,7 @@ fn may_be_from_earlier_stay(view: View, kept: &Kept) -> bool {
 fn is_news(view: View, kept: &Kept) -> bool {
     let account = view.account();
     let joined = account.rooms[&kept.room].at;
-    let arrival = view.timeline.arrival(kept.room, view.asker.account, joined);
+    let arrival = || view.timeline.arrival(kept.room, view.asker.account, joined);
     // A lost file's client may have been owed anything that stores took after the join.
     let slowness = if kept.number < view.timeline.born { mesh::MAX_BEHIND } else { Duration::ZERO };
     let latest = kept.message.published + mesh::MAX_AHEAD + slowness;
@@ -349,9 +351,8 @@ fn is_news(view: View, kept: &Kept) -> bool {
         && (kept.message.post.body.content.amendment().is_some()
             || kept.position <= Some(account.mark(kept.room)));
     !account.ignored.contains(&kept.message.post.author)
-        && (arrival.is_some_and(|it| kept.number > it.number)
-            || (latest.max(kept.position.unwrap_or_default().time()) >= joined
-                && !was_read_elsewhere))
+        && ((latest.max(kept.position.unwrap_or_default().time()) >= joined && !was_read_elsewhere)
+            || arrival().is_some_and(|it| kept.number > it.number))
 }
 
 fn push<T: serde::Serialize>(list: &mut Vec<T>, item: T) -> usize {

@@ -7,27 +7,33 @@ use base::{Now, Stamp};
 
 /// Tells the time to a part of the node that the simulator runs too.
 #[derive(Clone)]
-pub struct Clock(Arc<dyn Fn() -> Now + Send + Sync>);
+pub struct Clock(Source);
+
+#[derive(Clone)]
+enum Source {
+    Machine,
+    Given(Arc<dyn Fn() -> Now + Send + Sync>),
+}
 
 impl Clock {
     pub fn new(read: impl Fn() -> Now + Send + Sync + 'static) -> Self {
-        Self(Arc::new(read))
+        Self(Source::Given(Arc::new(read)))
     }
 
     pub fn machine() -> Self {
-        Self::new(now)
+        Self(Source::Machine)
     }
 
     pub fn now(&self) -> Now {
-        self.0()
+        if let Source::Given(read) = &self.0 { read() } else { now() }
     }
 
     pub fn wall(&self) -> Stamp {
-        self.now().wall
+        if let Source::Given(read) = &self.0 { read().wall } else { wall_clock() }
     }
 
     pub fn instant(&self) -> base::Instant {
-        self.now().instant
+        if let Source::Given(read) = &self.0 { read().instant } else { monotonic(Instant::now()) }
     }
 
     pub fn since(&self, earlier: base::Instant) -> Duration {

@@ -192,7 +192,10 @@ impl Engine {
         let errand = Errand { user: Some(asker.user), call, reply, follows: false };
         match more {
             true => self.queue_errand(errand),
-            false => self.waiting.add(asker.account, errand, cursor, cursor),
+            false => {
+                let now = self.model.clock().instant();
+                self.waiting.add(asker.account, errand, cursor, cursor, now)
+            }
         }
         Ok(())
     }

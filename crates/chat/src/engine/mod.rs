@@ -160,6 +160,7 @@ impl Engine {
 
     /// Must run after anything has been taken, and at the [next time](Self::next_round).
     pub fn round(&mut self) -> Result<()> {
+        self.model.messages.timeline.database.begin_reads()?;
         for (reply, found) in self.searches.take_answers(&self.model)? {
             self.answer(reply, found.map(Json::from))?;
         }
@@ -270,13 +271,14 @@ impl Engine {
     }
 
     fn spread_news(&mut self) {
+        let now = self.model.clock().instant();
         let Model { driver, accounts, messages, .. } = &mut self.model;
         let (rooms, last) =
             (std::mem::take(&mut messages.timeline.news), messages.timeline.number());
         for account in
             rooms.into_iter().flat_map(|it| driver.joined(it)).chain(accounts.take_news())
         {
-            self.waiting.wake(account, last);
+            self.waiting.wake(account, last, now);
             self.to_notify.extend(self.notifier.serves(account).then_some(account));
         }
     }

@@ -77,6 +77,7 @@ impl Engine {
             )
             .into());
         }
+        self.model.uplink.hasten(&self.model.driver, account);
         Ok(Continue(Asker { user, account }))
     }
 

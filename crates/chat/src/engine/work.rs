@@ -9,6 +9,7 @@ use chat_store::timeline::Timeline;
 use rooms::{RoomId, Scope, Subject, Ticket};
 use sessions::size;
 
+use super::waiting::Due;
 use super::{Engine, Errand};
 use crate::call::Call;
 use crate::model::Model;
@@ -16,7 +17,7 @@ use crate::model::Model;
 /// A turn takes up no more work after this time, or after so many bytes of messages.
 const TURN: Duration = Duration::from_millis(5);
 const TURN_BYTES: usize = 128 << 10;
-/// No turn begins later than this in a round, whose answers wait for its end.
+/// No turn begins later than this in a round, whose answers wait for its end. Calls that have news get at least half as long.
 const ROUND: Duration = Duration::from_millis(20);
 /// A stream ends once so many bytes wait of its room, or of all, and pages bring the rest.
 const MAX_BACKLOG: usize = 4 << 20;
@@ -62,8 +63,8 @@ impl Engine {
         if let (true, Call::Updates { after: Some(after), .. }) = (errand.follows, &errand.call)
             && let Some(account) = user.and_then(|it| accounts.of_user(&it.key))
         {
-            let cursor = *after;
-            return self.waiting.add(account, errand, cursor, messages.timeline.number());
+            let (cursor, now) = (*after, self.model.clock().instant());
+            return self.waiting.add(account, errand, cursor, messages.timeline.number(), now);
         }
         self.queue_errand(errand);
     }
@@ -158,8 +159,18 @@ impl Engine {
         let round = self.model.clock().instant();
         self.take_turns(round)?;
         self.spread_news();
-        let now = self.model.clock().instant();
-        self.waiting.take_due(now).into_iter().for_each(|it| self.queue_errand(it));
+        let mut now = self.model.clock().instant();
+        let end = (round + ROUND).max(now + ROUND / 2);
+        while now < end
+            && let Some(Due { errand, is_quick, .. }) = self.waiting.take_due(now)
+        {
+            match is_quick {
+                true => self.dispatch(errand, false)?,
+                false => self.queue_errand(errand),
+            }
+            now = self.model.clock().instant();
+        }
+        self.drain()?;
         self.take_turns(round)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use base::Map;
+use base::Hasher;
 use chat_store::timeline::Query;
 use rooms::{AccountId, Number, Position, RoomId};
 
@@ -13,11 +13,16 @@ use crate::view::View;
 
 #[derive(Default)]
 pub struct Counts {
-    rooms: Map<AccountId, Map<RoomId, Tally>>,
-    /// The number at which each account last moved a mark.
-    marked: Map<AccountId, Number>,
+    accounts: HashMap<AccountId, Own, Hasher>,
     communities: HashMap<AccountId, HashMap<RoomId, Tallies>>,
     calls: HashMap<RoomId, Calls>,
+}
+
+#[derive(Default)]
+struct Own {
+    rooms: HashMap<RoomId, Tally, Hasher>,
+    /// The number at which the account last moved a mark.
+    marked: Number,
 }
 
 /// The last count, which the next goes on from while the room only grows.
@@ -83,16 +88,16 @@ impl Counts {
         Ok(counts)
     }
 
-    /// The rooms whose marks have moved since the timeline had that number.
+    /// The rooms whose marks have moved since the timeline had that number, in no order.
     pub fn marked_after(&self, account: AccountId, number: Number) -> impl Iterator<Item = RoomId> {
-        let latest = self.marked.get(&account).filter(|it| **it > number);
-        let all = latest.and_then(|_| self.rooms.get(&account)).into_iter().flatten();
+        let own = self.accounts.get(&account).filter(|it| it.marked > number);
+        let all = own.into_iter().flat_map(|it| &it.rooms);
         all.filter(move |it| it.1.marked > number).map(|it| *it.0)
     }
 
     pub(super) fn note_mark(&mut self, account: AccountId, room: RoomId, number: Number) {
         self.tally(account, room).marked = number;
-        self.marked.insert(account, number);
+        self.accounts.entry(account).or_default().marked = number;
     }
 
     /// The node has dropped it.
@@ -102,12 +107,11 @@ impl Counts {
 
     /// The account has changed, and may ignore other people or have other names.
     pub fn forget(&mut self, account: AccountId) {
-        self.rooms.swap_remove(&account);
-        self.marked.swap_remove(&account);
+        self.accounts.remove(&account);
         self.communities.remove(&account);
     }
 
     fn tally(&mut self, account: AccountId, room: RoomId) -> &mut Tally {
-        self.rooms.entry(account).or_default().entry(room).or_default()
+        self.accounts.entry(account).or_default().rooms.entry(room).or_default()
     }
 }

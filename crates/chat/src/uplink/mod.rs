@@ -12,7 +12,7 @@ use base::{Instant, Key, MAX_PAYLOAD, Map, NodeId, Record, Stamp, Topic};
 use bytes::Bytes;
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
-use rooms::{Extent, Network, RoomId, Ticket};
+use rooms::{AccountId, Extent, Network, RoomId, Subject, Ticket};
 use sessions::{MESSAGE_OVERHEAD, refused, size};
 use users::{Kind, RingPosition, User};
 
@@ -33,7 +33,7 @@ pub struct Uplink {
     /// They leave once the times of their first tries are on the disk.
     publishes: Vec<(u64, Outgoing)>,
     /// By a payer's key, and whether a call has begun them.
-    reads: Reads<(Option<String>, bool), Command>,
+    reads: Reads<(Option<String>, bool), Subject, Command>,
     /// The streams that have been ended, while what they had brought still waits.
     cut: HashSet<u64>,
     /// Why streams are held up, by their rooms and numbers.
@@ -196,10 +196,20 @@ impl Uplink {
             (if extent == Extent::All { mesh::MAX_PAGE } else { 1 }, MAX_PAGE_BYTES);
         let party = (readers.first().map(|it| it.key.clone()), ticket.has_caller());
         let read = Command::History { topic, start, limit, max_bytes, partial: false };
-        self.reads.add(ticket.number, party, read);
+        self.reads.add(ticket.number, party, ticket.subject(), read);
         self.calls.insert(ticket.number, (ticket, place, Work::Read(until)));
         self.start_reads();
         Ok(())
+    }
+
+    /// The account's user has come, so what the node has yet to read for them goes ahead.
+    pub fn hasten(&mut self, driver: &Driver, account: AccountId) {
+        if self.reads.want(Subject::Account(account)) {
+            let rooms = driver.account(account).into_iter().flat_map(|it| it.rooms.keys());
+            for room in rooms.filter(|it| !driver.has_read(**it)) {
+                self.reads.want(Subject::Room(*room));
+            }
+        }
     }
 
     pub fn follow(
