@@ -21,7 +21,8 @@ pub struct Spent {
 #[derive(Serialize)]
 pub struct Report {
     pub workload: String,
-    /// From the start of the nodes, until each user's rooms have been read.
+    /// From the start of the nodes, until the first user's rooms have been read, and until each one's have.
+    pub first_ready_s: f64,
     pub ready_s: f64,
     pub messages: usize,
     pub messages_per_s: f64,
@@ -63,13 +64,14 @@ impl Report {
     pub(super) fn new(
         workload: &Workload,
         all: &mut Outcomes,
-        ready_s: f64,
+        [first_ready_s, ready_s]: [f64; 2],
         spent: &Spent,
     ) -> Self {
         let messages = all.sends.len();
         let each = |total: f64| total / messages.max(1) as f64;
         Self {
             workload: workload.name.clone(),
+            first_ready_s,
             ready_s,
             messages,
             messages_per_s: messages as f64 / workload.duration_s,
@@ -95,6 +97,7 @@ impl Report {
         let pair = |[p50, p99]: [f64; 2]| format!("{p50:.0}, {p99:.0}");
         let rows = [
             ("seconds until all rooms are read", format!("{:.1}", self.ready_s)),
+            ("  those of the first user", format!("{:.1}", self.first_ready_s)),
             ("messages; a second", format!("{}; {:.0}", self.messages, self.messages_per_s)),
             ("calls refused", self.refused.to_string()),
             ("deliveries; their frames", format!("{}; {}", self.deliveries, self.frames)),

@@ -1,6 +1,6 @@
 //! The course of a run: users and rooms are made, the nodes restart, and the users come and talk.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::path::Path;
 use std::rc::Rc;
@@ -33,6 +33,8 @@ const RATE: u32 = 100_000;
 const SETTLING: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
+/// In microseconds.
+const FAR_FUTURE: u64 = 1 << 52;
 
 /// What was made, for later runs in the same folder.
 #[derive(Serialize, Deserialize)]
@@ -71,8 +73,8 @@ pub async fn run(
     cluster.start().await?;
     let acts = script::acts(workload, &rooms, &mut fastrand::Rng::new());
     let outcomes = Rc::new(RefCell::new(Outcomes::new(rooms, acts, workload.rooms.users)));
-    let users = arrive(&cast, following, &outcomes, &node_of).await?;
-    let ready_s = began.elapsed().as_secs_f64();
+    let (users, first) = arrive(&cast, following, &outcomes, &node_of).await?;
+    let ready_s = [first - began, began.elapsed()].map(|it| it.as_secs_f64());
     if let Some(period) = workload.rooms.probe_s {
         spawn_local(probe(users.clone(), Duration::from_secs_f64(period)));
     }
@@ -130,20 +132,27 @@ async fn prepare<'a>(
     Ok(Cast { members, rooms: made.iter().map(|it| it.0).collect(), tokens })
 }
 
-/// Returns when each user follows rooms that their node has read, with where to tell them what to call.
+/// Returns when each user follows rooms that their node has read, with where to tell them what to call, and when
+/// the first did.
 async fn arrive<'a>(
     cast: &Cast,
     following: Following,
     outcomes: &Rc<RefCell<Outcomes>>,
     node_of: &impl Fn(u32) -> &'a Member,
-) -> Result<Vec<UnboundedSender<usize>>> {
+) -> Result<(Vec<UnboundedSender<usize>>, Instant)> {
     let numbers: HashMap<_, u32> = cast.rooms.iter().copied().zip(0..).collect();
     let (rooms, run) = (Rc::<[_]>::from(&cast.rooms[..]), fastrand::u64(..));
+    // Both are refused until the node has read all the user's rooms. The second also brings up to 500 messages.
+    let until_read = match following {
+        Following::Pushed => json!({ "type": "updates", "resume": FAR_FUTURE }),
+        Following::LongPoll => json!({ "type": "updates", "after": 0 }),
+    };
+    let first = OnceCell::new();
     let come = async |(number, token): (u32, &String)| {
         let mut socket = Socket::open(&node_of(number).api, token).await?;
-        // It is refused until the node has read all the user's rooms.
-        socket.insist(json!({ "type": "updates", "after": 0 })).await?;
+        socket.insist(until_read.clone()).await?;
         let me = socket.insist(json!({ "type": "me" })).await?;
+        first.get_or_init(Instant::now);
         let inbox = |it: Counts| Some((it.room, Inbox::new(*numbers.get(&it.room)?, it)));
         let user = User {
             number,
@@ -159,7 +168,8 @@ async fn arrive<'a>(
         spawn_local(user.take_part(tags));
         anyhow::Ok(sender)
     };
-    stream::iter((0..).zip(&cast.tokens)).map(come).buffered(AT_ONCE).try_collect().await
+    let users = stream::iter((0..).zip(&cast.tokens)).map(come).buffered(AT_ONCE);
+    Ok((users.try_collect().await?, *first.get().context("no user has come")?))
 }
 
 async fn probe(users: Vec<UnboundedSender<usize>>, period: Duration) {
