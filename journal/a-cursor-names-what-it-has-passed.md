@@ -96,10 +96,3 @@ Three ways to spare those were not built. A stop could save all its recent topic
 - A retry that reaches a shared stream again is given at once to those who joined since, whatever it follows.
 - Rooms' messages have no sender's name, so all accounts of one node wait for each other in a room.
 - One who joins a shared stream waits for what it holds, and is refused after 8 s.
-
-## A page gave a held message before those that it was held for
-
-A model found it from outside, with no fault: a stream held message 120 for 116 to 119, and its reader hung up. The page from that cursor had only what the cursor had passed, which was 120. The others lay beyond the further place, and came with the next page.
-
-The first read does show that the sender has earlier messages, but not which of them the stream gave. So in that case a page now reads on from the further place too, and merges the two. If the first read took over a second there is no time for that, and it gives repeats in history's order.
-To drop the further place's lap, as the first read does, would make small pages give the same messages for ever. So a message that came after that lap began can still follow.

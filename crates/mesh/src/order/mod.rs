@@ -139,7 +139,7 @@ impl Order {
             (_, Reply::Page(page))
                 if let Some((mut recall, limits)) = self.recalls.swap_remove(&call) =>
             {
-                match recall.on_page_for_user(now, page, limits) {
+                match recall.on_page(now, page) {
                     Ok(Some(read)) => self.shared.actions.push_back(Action::Command(call, read)),
                     over => return Some(Reply::Page(over.map(|_| recall.into_page(limits)))),
                 }

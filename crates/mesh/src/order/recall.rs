@@ -1,6 +1,5 @@
 //! Finds the messages that a cursor has passed, for a reader that brings one with something [`Ahead`].
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Instant, Map, Message, MessageId, Refusal, Set, Topic};
@@ -25,9 +24,6 @@ pub struct Recall {
     pub found: Option<Vec<Message>>,
     /// Some page may have left messages out.
     is_unsure: bool,
-    /// Whether it has asked for the page that follows the further place, and that page.
-    reads_onward: bool,
-    onward: Option<Box<Page>>,
 }
 
 impl Recall {
@@ -35,7 +31,7 @@ impl Recall {
     pub fn take(cursor: &mut Cursor, topic: &Topic, partial: bool) -> Option<Box<Self>> {
         let ahead = cursor.ahead.take().filter(|it| it.can_be_found())?;
         let (behind, topic) = (cursor.clone(), topic.clone());
-        let (began, first, stored, found, is_unsure, reads_onward, onward) = Default::default();
+        let (began, first, stored, found, is_unsure) = Default::default();
         Some(Box::new(Self {
             behind,
             ahead,
@@ -46,8 +42,6 @@ impl Recall {
             stored,
             found,
             is_unsure,
-            reads_onward,
-            onward,
         }))
     }
 
@@ -90,92 +84,33 @@ impl Recall {
 
     /// Those that were found, and before which nothing of their senders was unread when it began.
     pub fn foremost(&self) -> Set<MessageId> {
-        self.unpreceded().filter(|_| !self.is_unsure).map(|it| it.key.id).collect()
-    }
-
-    /// Those that were found, and before which it has read no other of their senders.
-    fn unpreceded(&self) -> impl Iterator<Item = &Message> {
         let found: Set<_> = self.found.iter().flatten().map(|it| it.key.id).collect();
         let mut others = Map::default();
         for other in self.stored.iter().filter(|it| !found.contains(&it.key.id)) {
             let first = others.entry(Sender::of(other)).or_insert(other.key.sent_at);
             *first = other.key.sent_at.min(*first);
         }
-        self.found.iter().flatten().filter(move |it| {
-            others.get(&Sender::of(it)).is_none_or(|first| it.key.sent_at < *first)
-        })
-    }
-
-    /// As [`Self::on_page`], for a user who has asked for a page with these limits.
-    ///
-    /// What the found were held for may have come since. That lies beyond the further place, and must go first.
-    pub fn on_page_for_user(
-        &mut self,
-        now: Instant,
-        page: Result<Box<Page>, Refusal>,
-        (limit, max_bytes): (usize, usize),
-    ) -> Result<Option<Command>, Refusal> {
-        if self.reads_onward {
-            self.onward = Some(page?);
-            return Ok(None);
-        } else if let Some(next) = self.on_page(now, page)? {
-            return Ok(Some(next));
-        }
-        let is_preceded = self.unpreceded().count() < self.found.iter().flatten().count();
-        self.reads_onward = is_preceded && now - self.began < PATIENCE;
-        self.found.take_if(|_| is_preceded && !self.reads_onward);
-        let (topic, start) = (self.topic.clone(), Start::After(self.ahead.place.clone()));
-        let read = Command::History { topic, start, limit, max_bytes, partial: self.partial };
-        Ok(self.reads_onward.then_some(read))
-    }
-
-    /// Puts the `found` among the messages of the `page` that follows the further place.
-    fn merge(&self, mut found: Vec<Message>, page: &mut Page, limits: (usize, usize)) {
-        found.sort_by_key(|it| it.key);
-        let mut passed = Passed::of(&found);
-        let mut found = VecDeque::from(found);
-        // Each with whether it was passed, and with the place after it if it moves that.
-        let mut steps = Vec::new();
-        for (message, place) in page.messages.drain(..).zip(page.cursors.drain(..)) {
-            while let Some(earlier) = found.pop_front_if(|it| it.key < message.key) {
-                steps.push((earlier, true, None));
-            }
-            let is_passed = found.pop_front_if(|it| it.key == message.key).is_some();
-            steps.push((message, is_passed, Some(place)));
-        }
-        if !page.more {
-            steps.extend(found.drain(..).map(|it| (it, true, None)));
-        }
-        let unsent = steps.split_off(fitting(steps.iter().map(|it| &it.0), limits));
-        let Ahead { mut place, mut span, .. } = (*self.ahead).clone();
-        for (message, is_passed, next) in steps {
-            if is_passed {
-                passed.remove(&message);
-            }
-            if let Some(next) = next {
-                (place, span) = (next, span + 1);
-            }
-            page.cursors.push(self.behind.with_ahead(&place, passed.clone(), span));
-            page.messages.push(message);
-        }
-        let rest = Passed::of(unsent.iter().filter(|it| it.1).map(|it| &it.0).chain(&found));
-        let place = if unsent.is_empty() { &page.newer } else { &place };
-        page.newer = self.behind.with_ahead(place, rest, span);
-        page.more |= !unsent.is_empty();
-        let before = |it: &Message| Cursor::at(self.behind.topic, cursor::previous(it.key));
-        page.older = page.messages.first().map(before).or(page.older.take());
+        let is_foremost = |it: &&Message| {
+            !self.is_unsure
+                && others.get(&Sender::of(it)).is_none_or(|first| it.key.sent_at < *first)
+        };
+        self.found.iter().flatten().filter(is_foremost).map(|it| it.key.id).collect()
     }
 
     /// The page for a user with these limits, once there is no more to read.
-    pub fn into_page(mut self, limits: (usize, usize)) -> Box<Page> {
-        if let Some(mut page) = self.onward.take() {
-            let found = self.found.take().expect("it has read on for those");
-            self.merge(found, &mut page, limits);
-            return page;
-        }
+    pub fn into_page(self, (limit, max_bytes): (usize, usize)) -> Box<Page> {
         let mut page = self.first.expect("it has read one");
+        let fitting = |messages: &[Message]| {
+            let mut bytes = 0;
+            let fits = |it: &&Message| {
+                let before = bytes;
+                bytes += size_of::<Message>() + it.payload.len();
+                before < max_bytes.max(1)
+            };
+            messages.iter().take(limit.max(1)).take_while(fits).count()
+        };
         let Some(mut found) = self.found else {
-            let count = fitting(&page.messages, limits);
+            let count = fitting(&page.messages);
             if count < page.messages.len() {
                 page.messages.truncate(count);
                 page.cursors.truncate(count);
@@ -185,7 +120,7 @@ impl Recall {
         };
         let cursor = |passed| self.behind.with_ahead(&self.ahead.place, passed, self.ahead.span);
         let mut passed = Passed::of(&found);
-        page.newer = cursor(Passed::of(&found.split_off(fitting(&found, limits))));
+        page.newer = cursor(Passed::of(&found.split_off(fitting(&found))));
         found.sort_by_key(|it| it.key);
         let after = |message| {
             passed.remove(message);
@@ -196,18 +131,4 @@ impl Recall {
         (page.messages, page.more) = (found, true);
         page
     }
-}
-
-/// How many of these a page with those limits has.
-fn fitting<'a>(
-    messages: impl IntoIterator<Item = &'a Message>,
-    (limit, max_bytes): (usize, usize),
-) -> usize {
-    let mut bytes = 0;
-    let fits = |it: &&Message| {
-        let before = bytes;
-        bytes += size_of::<Message>() + it.payload.len();
-        before < max_bytes.max(1)
-    };
-    messages.into_iter().take(limit.max(1)).take_while(fits).count()
 }

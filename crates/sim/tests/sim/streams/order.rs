@@ -371,36 +371,6 @@ fn a_cursor_that_has_passed_a_held_message_leads_to_that_alone() {
     assert_eq!(paced.heard, [held]);
 }
 
-#[test]
-fn pages_from_a_cursor_that_has_passed_a_held_message_first_give_what_that_was_held_for() {
-    let (mut world, stream, _) = watched_stream();
-    let [_, sender, other] = world.relays()[..] else { unreachable!() };
-    let late = [1, 2, 3].map(|_| {
-        world.run_for(SECOND / 100);
-        world.seal(sender, world.now(), &topic(0), b"late")
-    });
-    world.run_for(SECOND / 100);
-    let held = publish_after(&mut world, sender, Some(late[2].id()), Standing::Open(SECOND));
-    world.run_for(SECOND / 2);
-    world.publish(other, &topic(0), b"passing").unwrap();
-    world.run_for(SECOND / 2);
-    let [event] = &world.events(stream)[..] else { panic!("only the other's may go") };
-    late.iter().for_each(|it| _ = world.command(sender, Command::Publish(it.clone())));
-    world.run_for(SECOND);
-    let (last, _) = world.publish(other, &topic(0), b"last").unwrap();
-    let expected = Vec::from_iter(late.iter().map(|it| it.id()).chain([held.id, last]));
-    for (limit, heeds_one) in [(1, false), (2, false), (3, false), (9, false), (9, true)] {
-        let (mut after, mut read) = (event.cursor.clone(), Vec::new());
-        for _ in 0..expected.len() + 2 {
-            let page = world.page(other, &topic(0), Start::After(as_text(&after)), limit).unwrap();
-            assert!(page.messages.len() <= limit);
-            read.extend(ids(&page.messages).into_iter().take(if heeds_one { 1 } else { limit }));
-            after = page.cursors.first().filter(|_| heeds_one).unwrap_or(&page.newer).clone();
-        }
-        assert_eq!(read, expected, "in pages of {limit}");
-    }
-}
-
 fn as_text(cursor: &Cursor) -> Cursor {
     Cursor::decode(&cursor.encode(), topic(0).id()).unwrap()
 }
