@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -42,7 +43,7 @@ def main() -> int:
     cases = [it for it in load() if any(word in it.name for word in args.words or [""])]
     cases = [it for it in cases if it.state in args.state]
     if args.control:
-        cases = [it for it in cases if "--control" in it.script.read_text()]
+        cases = [it for it in cases if re.search("--control|CONTROL", it.script.read_text())]
         cases = [replace(it, name=f"{it.name} --control", state=State.MENDED) for it in cases]
     if not program.is_file():
         sys.exit(f"there is no {program}: run cargo build --release")
@@ -58,12 +59,15 @@ def main() -> int:
     def run(case: Case, cores: Sequence[int]) -> Outcome:
         if stop.is_set():
             return Outcome.NOT_REACHED
-        env = {"LEDGERPOST": str(program), "PYTHONPATH": str(HERE / "drivers")}
+        env = {"LEDGERPOST": str(program)}
         if case.in_memory:
             env["TMPDIR"] = "/dev/shm"
         if case.release:
             env["LEDGERPOST_OLD"] = releases[case.release]
-        began, command = time.monotonic(), [sys.executable, "-Bu", str(case.script), *case.options]
+        began, command = (
+            time.monotonic(),
+            [sys.executable, "-Bum", f"{__package__}.cases.{case.script.stem}", *case.options],
+        )
         status, output = sandbox.run(command, env, cores, 2 * case.seconds + 120, stop)
         outcome = case.judge(status, output)
         is_expected = case.expects(outcome)

@@ -8,32 +8,34 @@ import sys
 import threading
 import time
 
-from harness import cluster, need, within
-from suspects_drivers import CONTROL, Person, restart
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3 --rtt-ms 100") as net:
     home, other = net.relays
-    bob, wrong, unanswered = Person(home, "bob"), 0, 0
+    bob, wrong, unanswered = Person(home, "bob", pace=BRISK, rate=UNLIMITED), 0, 0
 
-    def request(name):
-        room = Person(other, name).do("direct", who=bob.id)["room"]
+    def request(name: str) -> tuple[str, str]:
+        room = Person(other, name, pace=BRISK, rate=UNLIMITED).do("direct", who=bob.id)["room"]
         return room, bob.invitation(room)
 
     (_, invitation), began = request("first"), time.monotonic()
     bob.do("accept", invitation=invitation)
     takes = time.monotonic() - began
     for turn in range(12):
-        (room, invitation), answers = request(f"u{turn}"), []
+        (room, invitation) = request(f"u{turn}")
+        answers: list[int] = []
         if not CONTROL:
             caller = threading.Thread(target=lambda: answers.append(bob.ask("accept", invitation=invitation)[0]))
             caller.start()
             time.sleep(takes * (0.6 + turn / 30))
-        restart(home)
+        home.restart()
         if 200 in answers:
             continue
         unanswered += 1
         need(within(20, lambda: not bob.do("me")["catching_up"]), "set-up: the node did not catch up")
-        status, answer = bob.retry("accept", invitation=invitation)
+        status, answer = bob.insist("accept", invitation=invitation)
         is_in = room in [it["id"] for it in bob.do("me")["rooms"]]
         print(
             f"turn {turn}: the retry gets {status} {answer.get('message', '')!r}, and he is {'in' if is_in else 'NOT in'} the room"

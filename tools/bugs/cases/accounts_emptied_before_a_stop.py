@@ -4,21 +4,21 @@ The file is emptied under the node, which has the last copy in memory and goes o
 not write it. Every account's key is then gone. With --control the file is deleted.
 """
 
-import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     grace, file = User(relay, "grace"), relay.home / "accounts.db"
     grace.do("create", name="Garden")
     grace.caught_up()
-    need(within(60, lambda: time.time() - file.stat().st_mtime > 10), "the node goes on writing accounts")
-    if "--control" in sys.argv:
+    assume(within(60, lambda: time.time() - file.stat().st_mtime > 10), "the node goes on writing accounts")
+    if CONTROL:
         file.unlink()
     else:
         file.write_text("")
@@ -26,7 +26,7 @@ with network() as net:
     say(relay.health(), grace.ask("me")[0])
     relay.stop()
     size = file.stat().st_size
-    need(within(60, relay.start().ready), "the relay did not come back")
+    assume(within(60, relay.start().ready), "the relay did not come back")
     within(10, lambda: grace.ask("me")[0] == 200)
     status = grace.ask("me")[0]
-    verdict(status != 200, f"after a clean restart she gets {status}; the file has {size} bytes")
+    finish(status == 200, f"after a clean restart she gets {status}; the file has {size} bytes")

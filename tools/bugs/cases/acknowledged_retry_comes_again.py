@@ -9,14 +9,17 @@ The stream must give only the third. It gives the third, and then the first.
 
 import time
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, finish, start
+from ..drivers.api import Answer, Json
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    *stores, sender, reader = start(net, 3, 2)
+with Network() as net:
+    *stores, sender, reader = net.start(3, 2)
     need(sender.publish("general", "earlier")[0] == 201, "set-up: no publish")
-    first = lambda: sender.publish("general", "first", **{"Idempotency-Key": "one"})
+
+    def first() -> Answer:
+        return sender.publish("general", "first", key="one")
+
     if not CONTROL:
         stores[2].kill()
         time.sleep(3)
@@ -27,7 +30,10 @@ with network() as net:
     need(within(20, lambda: first()[0] in (200, 201)), "set-up: the retry was not acknowledged")
     need(sender.publish("general", "second")[0] == 201, "set-up: no publish")
     time.sleep(2)
-    texts = lambda messages: [it["text"] for it in messages if "text" in it]
+
+    def texts(messages: list[Json]) -> list[str]:
+        return [it["text"] for it in messages if "text" in it]
+
     page = reader.page("general")[1]
     need(texts(page["messages"]) == ["earlier", "first", "second"], f"set-up: {page}")
     heard = reader.listen("general")

@@ -11,7 +11,6 @@ import glob
 import json
 import os
 import subprocess
-import sys
 import time
 from contextlib import ExitStack
 
@@ -20,20 +19,22 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives import serialization as pem
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from founded import free_port
-from operator_rooms import need, verdict
-from ops import network, within
+from ..drivers.network import HOST, free_port
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, within
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")
-need(FAKETIME, "libfaketime is not installed")
+assume(FAKETIME, "libfaketime is not installed")
 
-with network() as net, ExitStack() as running:
+with OperatedNetwork() as net, ExitStack() as running:
     node = net.join("a", "founder")
     authority, management, dns, dns_management = (f"127.0.0.1:{free_port()}" for _ in range(4))
     key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=localhost")
     now, year = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=365)
-    own = x509.CertificateBuilder(name, name, key.public_key(), 1, now - year, now + year)
-    own = own.add_extension(x509.SubjectAlternativeName([x509.DNSName("localhost")]), False).sign(key, hashes.SHA256())
+    draft = x509.CertificateBuilder(name, name, key.public_key(), 1, now - year, now + year)
+    own = draft.add_extension(x509.SubjectAlternativeName([x509.DNSName("localhost")]), False).sign(
+        key, hashes.SHA256()
+    )
     (net.folder / "pebble.pem").write_bytes(own.public_bytes(pem.Encoding.PEM))
     (net.folder / "pebble.key").write_bytes(
         key.private_bytes(pem.Encoding.PEM, pem.PrivateFormat.PKCS8, pem.NoEncryption())
@@ -49,7 +50,7 @@ with network() as net, ExitStack() as running:
     }
     (net.folder / "pebble.json").write_text(json.dumps({"pebble": settings}))
     for command in (
-        f"pebble-challtestsrv -dns01={dns} -management={dns_management} -defaultIPv4={net.ip} -defaultIPv6= -http01= -https01= -tlsalpn01=",
+        f"pebble-challtestsrv -dns01={dns} -management={dns_management} -defaultIPv4={HOST} -defaultIPv6= -http01= -https01= -tlsalpn01=",
         f"pebble -config=pebble.json -dnsserver={dns}",
     ):
         env = {**os.environ, "PEBBLE_VA_NOSLEEP": "1", "PEBBLE_WFE_NONCEREJECT": "0"}
@@ -68,13 +69,16 @@ with network() as net, ExitStack() as running:
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         }
     )
-    issued = lambda: node.log().count("DeployedNewCert")
-    need(within(60, issued), f"no first certificate: {node.log()[-400:]}")
+
+    def issued() -> int:
+        return node.log().count("DeployedNewCert")
+
+    assume(within(60, issued), f"no first certificate: {node.log()[-400:]}")
     time.sleep(8)
     before = issued()
-    clock.write_text("+10d" if "--control" in sys.argv else "+70d")
+    clock.write_text("+10d" if CONTROL else "+70d")
     time.sleep(40)
-    verdict(
-        issued() > 2 * before,
+    finish(
+        issued() <= 2 * before,
         f"after {before} at its start, the node had {issued() - before} more certificates issued in 40 s",
     )

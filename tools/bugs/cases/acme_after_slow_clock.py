@@ -24,15 +24,16 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives import serialization as pem
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from founded import network, status
-from harness import binary, need, within
+from ..drivers.network import Network
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, need, within
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")
 need(FAKETIME, "set-up: libfaketime is not installed")
 DOMAIN = "chat.example"
 
 
-def cached_certificate():
+def cached_certificate() -> bytes:
     key, name = ec.generate_private_key(ec.SECP384R1()), x509.Name.from_rfc4514_string(f"CN={DOMAIN}")
     end = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
     certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, end - datetime.timedelta(days=90), end)
@@ -41,13 +42,13 @@ def cached_certificate():
     ).public_bytes(pem.Encoding.PEM)
 
 
-with network() as net, socket.create_server(("127.0.0.1", 0)) as authority:
+with Network() as net, socket.create_server(("127.0.0.1", 0)) as authority:
     directory = f"https://127.0.0.1:{authority.getsockname()[1]}/directory"
-    node = net.add("ada", "--store", "1GB")
-    need(within(10, lambda: status(node)), "set-up: the node did not start")
+    node = net.add("1GB", "ada").start()
+    need(within(10, lambda: node.status()), "set-up: the node did not start")
     node.child.terminate()
     node.child.wait()
-    config, clock, log = Path(node.config), net.folder / "clock", net.folder / "log"
+    config, clock, log = node.config, net.folder / "clock", net.folder / "log"
     acme = f'acme = {{ domains = ["{DOMAIN}"], directory = "{directory}" }}'
     config.write_text(config.read_text().replace("\n[api]\n", f"\n[api]\n{acme}\n"))
     name = hashlib.sha256(
@@ -56,15 +57,15 @@ with network() as net, socket.create_server(("127.0.0.1", 0)) as authority:
     cache = Path(node.data, "acme", "cached_cert_" + base64.urlsafe_b64encode(name).decode().rstrip("="))
     cache.parent.mkdir()
     cache.write_bytes(cached_certificate())
-    clock.write_text("+0" if "--control" in sys.argv else "-90d")
+    clock.write_text("+0" if CONTROL else "-90d")
     faked = {
         "LD_PRELOAD": FAKETIME[0],
         "FAKETIME_TIMESTAMP_FILE": str(clock),
         "FAKETIME_CACHE_DURATION": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
-    node.child = subprocess.Popen(
-        [binary(), "node", "--config", config],
+    node.process = subprocess.Popen(
+        [BINARY, "node", "--config", config],
         env={**os.environ, **faked},
         stdout=log.open("w"),
         stderr=subprocess.STDOUT,

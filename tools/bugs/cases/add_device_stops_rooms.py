@@ -11,18 +11,20 @@ import sys
 import threading
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each
 
 with cluster("--nodes 4 --stores 3") as net:
-    ada, eve = Person(net.relays[0], "ada"), Person(net.relays[0], "eve")
+    ada, eve = Bot(net.relays[0], "ada"), Bot(net.relays[0], "eve")
     room = ada.do("create", name="Garden", kind="public")["room"]
     rooms = each(lambda n: eve.do("create", name=f"r{n}", kind="public")["room"][:8], range(1000), threads=4)
     time.sleep(5)
     ada.do("send", room=room, text="before")
-    names, end, answers = rooms if CONTROL else rooms[:1] * 90_000, time.monotonic() + 40, []
+    names, end = rooms if CONTROL else rooms[:1] * 90_000, time.monotonic() + 40
+    answers: list[int] = []
 
-    def add():
+    def add() -> None:
         while time.monotonic() < end:
             answers.append(eve.ask("add_device", name="d", rooms=names)[0])
             time.sleep(1)

@@ -4,25 +4,24 @@ The admin has a room under release 3d626c98. The operator upgrades the node and 
 operator puts the name back. The account is still the empty one. With --control the node starts once between the upgrade and the change.
 """
 
-import os
-from pathlib import Path
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import BINARY, old_release
+from ..drivers.steps import CONTROL, finish
 
-import harness
-from founded import network, ready
-from leads_net import CONTROL, Person, add, finish, start
-
-with network() as net:
-    start(net, 3)
-    new, harness.BINARY = harness.BINARY, Path(os.environ["LEDGERPOST_OLD"])
-    home = add(net, "home")
-    harness.BINARY = new
+with Network() as net:
+    net.start(3)
+    net.program = old_release()
+    home = net.launch("home")
+    home.program = BINARY
     ready(home)
-    admin, config = Person(home, "admin", home.token), Path(home.config).read_text()
+    admin, config = Person(home, "admin", home.token), home.config.read_text()
     admin.room("Garden")
     rooms = {}
     for name in ["admin"] * CONTROL + ["ops", "admin"]:
         home.stop()
-        Path(home.config).write_text(config.replace("\n[api]\n", f'\n[api]\nadmin_name = "{name}"\n'))
+        home.config.write_text(config.replace("\n[api]\n", f'\n[api]\nadmin_name = "{name}"\n'))
         home.start()
         ready(home)
         rooms[name] = len(admin.do("me")["rooms"])

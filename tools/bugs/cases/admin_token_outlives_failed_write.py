@@ -12,25 +12,25 @@ import signal
 import time
 from pathlib import Path
 
-from disks_net import SYNCS, WRITES, Disk
-from founded import network, ready
-from harness import Node, need
-from leads_net import CONTROL, finish, start
-from room import enter
+from ..drivers.api import Api
+from ..drivers.disks import SYNCS, WRITES, Disk
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces
 
 
-def replace(node):
-    admin = Node({"api": node.api, "token": secrets.token_hex(24)})
+def replace(node: Node) -> Api:
+    admin = Api(node.api, secrets.token_hex(24))
     (node.home / "admin.token").write_text(admin.token + "\n")
     node.child.send_signal(signal.SIGHUP)
     time.sleep(2)
     return admin
 
 
-enter()
-with network() as net:
+need_own_namespaces()
+with Network() as net:
     disk = Disk(net)
-    *_, relay = start(net, 3, 1, env=disk.env)
+    *_, relay = net.start(3, 1, env=disk.env)
     if not CONTROL:
         disk.fail(WRITES | SYNCS, relay.data)
     second = replace(relay)

@@ -11,14 +11,19 @@ import json
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
     status, made = here.call("POST", "/v1/users", json.dumps({"name": "eve", "quota": {"read": 1_000_000}}))
     need(status == 201, f"set-up: no user: {status} {made}")
-    eve, ada, bob = Person(here, token=made["token"]), Person(here, "ada"), Person(there, "bob")
+    eve, ada, bob = (
+        Person(here, token=made["token"]),
+        Person(here, "ada", rate=UNLIMITED),
+        Person(there, "bob", rate=UNLIMITED),
+    )
     room = bob.do("create", name="Town", kind="public")["room"]
     link = bob.do("link", room=room)["link"]
     eve.do("join", link=link)

@@ -6,49 +6,39 @@ If that was refused, he repeats it at once. None of the 10 may notify, and the n
 With --level he has the webhook from the start, and turns the room's notifications on instead.
 """
 
-import json
 import sys
-import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, cut, finish, heal, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
+from ..drivers.webhooks import collect_texts
 
-hooks = []
+hook, hooks = collect_texts()
 
+with Network() as net:
 
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        hooks.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"].get("text"))
-        self.send_response_only(204)
-        self.end_headers()
+    def allow(text: str) -> str:
+        return text + '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
 
-
-server = HTTPServer(("127.0.0.1", 0), Receiver)
-threading.Thread(target=server.serve_forever, daemon=True).start()
-
-with network() as net:
-    allow = lambda text: text + '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
-    *_, here, there = start(net, 3, 2, edit=allow)
+    *_, here, there = net.start(3, 2, edit=allow)
     ada, bob = Person(here, "ada"), Person(there, "bob")
     room = ada.room("Garden", bob)
     bob.messages(room)
-    call, fields = "add_webhook", {"url": f"http://127.0.0.1:{server.server_port}/"}
+    call, fields = "add_webhook", {"url": hook}
     if "--level" in sys.argv:
         bob.do("notify", room=room, level="none")
         bob.do(call, **fields)
         call, fields = "notify", {"room": room, "level": "all"}
     if not CONTROL:
-        cut(net, [there])
+        net.cut([there])
     time.sleep(0.5)
-    for _ in range(10):
+    for _turn in range(10):
         ada.do("send", room=room, text="@bob old")
     time.sleep(10)
     status, answer = bob.ask(call, **fields)
     need(status == 200 or (status == 503 and not CONTROL), f"set-up: {call} got {status} {answer}")
-    heal(net)
+    net.heal()
     if status != 200:
         bob.do(call, **fields)
     ada.do("send", room=room, text="@bob new")

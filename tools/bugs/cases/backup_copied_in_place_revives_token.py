@@ -5,16 +5,16 @@ backup back with `cp`. Eve is revoked. Then the newer backup is restored.
 
 --control deletes `users.db` before the first copy."""
 
-import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(within(30, relay.ready), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(within(30, relay.ready), "the relay is not ready")
     file = relay.home / "users.db"
     User(relay, "ada")
     older = file.read_bytes()
@@ -22,17 +22,17 @@ with network() as net:
     eve.do("me")
     newer = file.read_bytes()
     time.sleep(2)
-    relay.kill()
-    if "--control" in sys.argv:
+    relay.crash()
+    if CONTROL:
         file.unlink()
     file.write_bytes(older)
-    need(within(30, relay.start().ready), "the relay did not come back")
+    assume(within(30, relay.start().ready), "the relay did not come back")
     done = relay.cli("user", "revoke", "eve")
-    need(done.returncode == 0 and "warning" not in done.stderr, f"user revoke: {done.stderr}")
+    assume(done.returncode == 0 and "warning" not in done.stderr, f"user revoke: {done.stderr}")
     time.sleep(2)
     relay.stop()
     file.write_bytes(newer)
-    need(within(30, relay.start().ready), "the relay did not come back from the restore")
+    assume(within(30, relay.start().ready), "the relay did not come back from the restore")
     time.sleep(5)
     statuses = relay.publish("news", "back", token=eve.token)[0], eve.ask("export")[0]
-    verdict(min(statuses) in (200, 201), f"the revoked user's publish and export get {statuses}")
+    finish(min(statuses) not in (200, 201), f"the revoked user's publish and export get {statuses}")

@@ -9,36 +9,39 @@ The retention is 30 s. With --control her node is restarted once after the expor
 
 import sys
 import time
+from typing import Any
 
-from chat_rooms import CONTROL, Person, restart
-from harness import cluster, need, within
+from ..drivers.api import Json
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 6 --stores 3 --set store.retention=30s") as net:
     old, new, other = net.relays
-    ada, bob = Person(old, "ada"), Person(other, "bob")
+    ada, bob = Person(old, "ada", rate=UNLIMITED), Person(other, "bob", rate=UNLIMITED)
 
-    def join(name, kind):
+    def join(name: str, kind: str) -> Any:
         room = bob.do("create", name=name, kind=kind)["room"]
         return ada.do("join", link=bob.do("link", room=room)["link"])["room"]
 
     left = join("Left", "public")
     export = ada.do("export")["account"]
     if CONTROL:
-        restart(old)
-    join("One", "private"), join("Two", "private"), join("Three", "public")
+        old.restart()
+    join("One", "private")
+    join("Two", "private")
+    join("Three", "public")
     ada.do("leave", room=left)
     ada.do("rename", name="Ada Lovelace")
     ada.do("ignore", who=bob.id)
     time.sleep(60)
 
-    summary = lambda me: {
-        "name": me["name"],
-        "rooms": sorted(it["name"] for it in me["rooms"]),
-        "ignored": len(me["ignored"]),
-    }
+    def summary(me: Json) -> Json:
+        return {"name": me["name"], "rooms": sorted(it["name"] for it in me["rooms"]), "ignored": len(me["ignored"])}
+
     before = summary(ada.do("me"))
     old.kill()
-    moved = Person(new, "ada")
+    moved = Person(new, "ada", rate=UNLIMITED)
     moved.do("import", account=export)
     need(within(20, lambda: not moved.do("me")["catching_up"]), "set-up: the account did not catch up")
     time.sleep(3)

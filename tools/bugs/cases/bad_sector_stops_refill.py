@@ -11,12 +11,14 @@ import shutil
 import sys
 import time
 
-from bad_sectors import prepare, spoil
-from core_net import network, ready
-from harness import ledgerpost, need, within
+from ..drivers.disks import spoil, with_sectors
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, need, within
 
-with network(("ledger", "allowances = false")) as net:
-    stores = [prepare(net, net.add("100MB")) for _ in range(3)]
+with Network(("ledger", "allowances = false"), bootstraps=3) as net:
+    stores = [with_sectors(net, net.add("100MB")) for _ in range(3)]
     for store in stores:
         store.start()
         time.sleep(0.5)
@@ -24,9 +26,7 @@ with network(("ledger", "allowances = false")) as net:
     last, *emptied = stores
     for number in range(240):
         need(
-            within(
-                20, lambda: last.publish(f"t{number % 6}", "x" * 30_000, **{"Idempotency-Key": str(number)})[0] == 201
-            ),
+            within(20, lambda: last.publish(f"t{number % 6}", "x" * 30_000, key=str(number))[0] == 201),
             "set-up: no publish",
         )
     time.sleep(3)
@@ -34,7 +34,7 @@ with network(("ledger", "allowances = false")) as net:
         store.power_cut()
         shutil.rmtree(store.data)
     segment = min(last.data.glob("log/*.log"))
-    if "--control" in sys.argv:
+    if CONTROL:
         with open(segment, "r+b") as file:
             file.seek(100 * 4096)
             file.write(bytes(4096))
@@ -43,13 +43,17 @@ with network(("ledger", "allowances = false")) as net:
     for store in emptied:
         store.start()
 
-    held = lambda: [it.status().get("store", {}).get("log", {}).get("messages", 0) for it in emptied]
-    is_well = lambda: min(held()) >= 238 and last.publish("new", "hello")[0] == 201
+    def held() -> list[int]:
+        return [it.status().get("store", {}).get("log", {}).get("messages", 0) for it in emptied]
+
+    def is_well() -> bool:
+        return min(held()) >= 238 and last.publish("new", "hello")[0] == 201
+
     if within(70, is_well):
         print("the emptied stores hold", held(), "and publishes are acknowledged")
         sys.exit(0)
     for store in stores:
-        print(store.name, store.health())
+        print(store.name, store.health()[1])
         done = ledgerpost("give-up", last.id, "--config", store.config)
         print("  give-up:", (done.stdout + done.stderr).strip())
     if not within(15, is_well):

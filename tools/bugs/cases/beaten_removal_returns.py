@@ -10,12 +10,13 @@ Links have 100 ms, so that the two calls cross. With --control Mo makes no call.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, each, need
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, each, need
 
 lost = 0
 with cluster("--nodes 6 --stores 3 --rtt-ms 100") as net:
-    ada, mo, bob = (Person(node, name) for node, name in zip(net.relays, ("ada", "mo", "bob")))
+    ada, mo, bob = (Person(node, name, rate=UNLIMITED) for node, name in zip(net.relays, ("ada", "mo", "bob")))
     for kind in ("public", "private"):
         for _ in range(5):
             room = ada.do("create", name="Garden", kind=kind)["room"]
@@ -35,10 +36,10 @@ with cluster("--nodes 6 --stores 3 --rtt-ms 100") as net:
 
         sent = [bob.do("send", room=room, text=f"message {n}")["text"] for n in range(10)]
         time.sleep(6)
-        need(ada.texts(room) == mo.texts(room) == sent, "set-up: Bob's messages do not show")
+        need(ada.all_texts(room) == mo.all_texts(room) == sent, "set-up: Bob's messages do not show")
         ada.do("set_role", room=room, who=bob.id, role="member")
         time.sleep(6)
-        shown = [len(it.texts(room)) for it in (ada, mo)]
+        shown = [len(it.all_texts(room)) for it in (ada, mo)]
         print(
             f"{kind}: after the demotion Ada and Mo see {shown} of Bob's 10 messages, and he is {ada.roles(room).get(bob.id, 'out') or 'banned'}"
         )

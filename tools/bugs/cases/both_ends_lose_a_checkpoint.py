@@ -5,15 +5,17 @@
 
 import shutil
 
-from founded import network, ready, status
-from harness import agree, checkpoints, fill, need, rolled_back, within
-from leads_net import CONTROL, finish, start
+from ..drivers.checkpoints import agree, checkpoints, rolled_back
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    nodes = start(net, 5, 1)
+with Network() as net:
+    nodes = net.start(5, 1)
     relay = nodes[-1]
     for node in nodes:
-        node.id = status(node)["id"]
+        node.id = node.status()["id"]
     fill([relay], [f"t{n}" for n in range(50)], 500, size=10_000)
     need(within(30, lambda: agree(nodes)), "set-up: the checkpoints did not agree")
     ours = {link: it for link, it in checkpoints(nodes).items() if link[0] == relay.id}

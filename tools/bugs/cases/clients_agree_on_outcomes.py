@@ -8,14 +8,19 @@ import os
 import socket
 import subprocess
 import sys
+import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import product
 from pathlib import Path
 
-from clients_net import Proxy, chat, python_client, shared_room
-from harness import binary, cluster, need, walk
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.history import whole
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import BINARY, python_client
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, need
 
 TEXT = "pay " * 1000
 TYPESCRIPT = """
@@ -40,15 +45,16 @@ FAULTS = {
 
 
 class Faulty(Proxy):
-    def __init__(self, target, fault, is_stored):
+    def __init__(self, target: str, fault: str, is_stored: Callable[[], object]) -> None:
         super().__init__(target)
-        self.fault, self.is_stored, self.broken = fault, is_stored, set()
+        self.fault, self.is_stored = fault, is_stored
+        self.broken: set[socket.socket] = set()
         if fault == "never up":
             self.closed_port = socket.socket()
             self.closed_port.bind(("127.0.0.1", 0))
             self.url = f"http://127.0.0.1:{self.closed_port.getsockname()[1]}"
 
-    def pump(self, source, sink, gate, client):
+    def pump(self, source: socket.socket, sink: socket.socket, gate: threading.Event, client: socket.socket) -> None:
         with suppress(OSError):
             while data := source.recv(65536):
                 if gate is self.up and len(data) > 2000 and self.fault != "none":
@@ -63,7 +69,7 @@ class Faulty(Proxy):
                     sink.sendall(data)
 
 
-def python(url, token, kind, place, patience):
+def python(url: str, token: str, kind: str, place: str, patience: int) -> str:
     lp = python_client()
     try:
         if kind == "room":
@@ -71,36 +77,36 @@ def python(url, token, kind, place, patience):
         else:
             lp.Client(url, token, patience=patience).publish(place, TEXT)
     except lp.LedgerpostError as error:
-        return error.code
+        return str(error.code)
     return ""
 
 
-def run(url, token, *command):
+def run(url: str, token: str, *command: str | Path) -> str:
     env = {**os.environ, "LEDGERPOST_API": url, "LEDGERPOST_TOKEN": token}
     return subprocess.run(command, cwd="web", env=env, capture_output=True, text=True, timeout=90).stderr.strip()
 
 
-def typescript(url, token, kind, place, patience):
+def typescript(url: str, token: str, kind: str, place: str, patience: int) -> str:
     flags = ["--experimental-websocket", "--no-warnings", "--import=tsx", "--input-type=module"]
     return run(url, token, "node", *flags, "-e", TYPESCRIPT, kind, place, TEXT, str(patience))
 
 
-def rust(url, token, kind, place, patience):
+def rust(url: str, token: str, kind: str, place: str, patience: int) -> str:
     words = ["room", "send"] if kind == "room" else ["publish", f"--retry-for={patience}s"]
-    return run(url, token, binary(), *words, place, TEXT)
+    return run(url, token, BINARY, *words, place, TEXT)
 
 
 need(Path("web/node_modules/tsx").exists(), "set-up: run npm ci in web/")
 with cluster("--nodes 4 --stores 3") as net:
     relay = net.relays[0]
-    ada, wrong = add_user(relay, "ada"), []
-    faults = ["none"] if "--control" in sys.argv else FAULTS
+    ada, wrong = User(relay, "ada", pace=PATIENT), []
+    faults = ["none"] if CONTROL else FAULTS
     cases = list(product([python, typescript, rust], ["topic", "room"], faults))
     for number, (client, kind, fault) in enumerate(cases):
         place = shared_room(ada) if kind == "room" else f"topic{number}"
 
-        def copies(kind=kind, place=place):
-            return len(chat(ada, "messages", room=place)["messages"] if kind == "room" else walk([relay], place))
+        def copies(kind: str = kind, place: str = place) -> int:
+            return len(ada.do("messages", room=place)["messages"] if kind == "room" else whole([relay], place))
 
         patience = 2 if fault in ("stays down", "never up") else 30
         error = client(Faulty(relay.api, fault, copies).url, ada.token, kind, place, patience)

@@ -14,26 +14,28 @@ import tempfile
 import time
 from pathlib import Path
 
-from clients_net import Proxy, python_client, shared_room
-from harness import binary, cluster, each
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import BINARY, python_client
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, each
 
 RATE, SIZE, PATIENCE = 62_500, 1_500_000, 100
-is_control = "--control" in sys.argv
+is_control = CONTROL
 lp = python_client() if is_control else None
 
 with cluster("--nodes 4 --stores 3") as net, tempfile.TemporaryDirectory() as scratch:
     relay = net.relays[0]
-    ada = add_user(relay, "ada")
+    ada = User(relay, "ada", pace=PATIENT)
     files = shared_room(ada)
     data, path = os.urandom(SIZE), Path(scratch) / "plan.pdf"
     path.write_bytes(data)
 
-    def command(user, line, *args):
+    def command(user: User, line: str, *args: str | Path) -> subprocess.Popen[bytes]:
         env = {**os.environ, "LEDGERPOST_API": line, "LEDGERPOST_TOKEN": user.token}
-        return subprocess.Popen([binary(), "room", *args], env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        return subprocess.Popen([BINARY, "room", *args], env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
-    def outcome(*args):
+    def outcome(*args: str | Path) -> str:
         start, child = time.monotonic(), command(ada, Proxy(relay.api, RATE).url, *args)
         try:
             problem = child.communicate(timeout=PATIENCE)[1].decode().strip()
@@ -44,14 +46,16 @@ with cluster("--nodes 4 --stores 3") as net, tempfile.TemporaryDirectory() as sc
 
     stored = json.loads(command(ada, relay.api, "upload", files, path, "--json").communicate()[0])
 
-    def upload():
+    def upload() -> str:
         if not is_control:
             return outcome("upload", files, path)
+        assert lp
         return lp.send_file(lp.Rooms(Proxy(relay.api, RATE).url, ada.token), files, data, name="plan.pdf") and "works"
 
-    def download():
+    def download() -> str:
         if not is_control:
             return outcome("download", files, stored["id"], "-")
+        assert lp
         message = lp.Rooms(relay.api, ada.token).messages(files, around=stored["id"], limit=1).messages[0]
         return "works" if lp.fetch_file(lp.Rooms(Proxy(relay.api, RATE).url, ada.token), message) == data else "differs"
 

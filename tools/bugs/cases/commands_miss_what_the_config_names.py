@@ -2,25 +2,24 @@
 
 The config has `api.token`, which has leaked, and keeps the node's key in another folder. With --control it does neither."""
 
-import sys
 import time
 
-from operator_rooms import need, node, stores, verdict
-from ops import network, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
-    home = node(net, "home")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    home = net.node("home")
+    assume(net.all_ready(), "the relay is not ready")
     home.stop()
     key, backup = (home.home / "node.key").read_bytes(), net.folder / "backup"
-    if "--control" not in sys.argv:
+    if not CONTROL:
         home.edit("\n[api]\n", f'\n[api]\ntoken = "{home.token}"\n')
         home.edit('"node.key"', f'"{(home.home / "node.key").rename(net.folder / "home.key")}"')
-    need(within(30, home.start().ready), "it did not come back")
-    need(home.cli("backup", backup).returncode == 0, "no backup")
+    assume(within(30, home.start().ready), "it did not come back")
+    assume(home.cli("backup", backup).returncode == 0, "no backup")
     has_key = any(it.is_file() and it.read_bytes() == key for it in backup.rglob("*"))
     is_replaced = home.cli("admin-token").returncode == 0
     time.sleep(7)
     is_wrong = is_replaced and home.call("GET", "/v1/users")[0] != 401
-    verdict(is_wrong or not has_key, f"the backup has the key: {has_key}; a replaced token works: {is_wrong}")
+    finish(not is_wrong and has_key, f"the backup has the key: {has_key}; a replaced token works: {is_wrong}")

@@ -7,13 +7,14 @@ her is then void, and the private room lists her as a member for good. --control
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from founded import network, ready
-from harness import need
-from leads_net import CONTROL, Person, add, finish, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, slept
 
-with network() as net:
-    *_, here = start(net, 3, 1)
-    far = add(net, "far", rtt="1200ms")
+with Network() as net:
+    *_, here = net.start(3, 1)
+    far = net.launch("far", rtt="1200ms")
     ready(far)
     ada, bob, cy = Person(far, "ada"), Person(here, "bob"), Person(here, "cy")
     room = ada.do("create", name="Garden")["room"]
@@ -23,7 +24,7 @@ with network() as net:
     ada.do("set_role", room=room, who=bob.id, role="moderator")
     time.sleep(4)
     with ThreadPoolExecutor() as pool:
-        call = pool.submit(lambda: time.sleep(4 * CONTROL) or ada.do("remove", room=room, who=bob.id))
+        call = pool.submit(lambda: slept(4 * CONTROL) and ada.do("remove", room=room, who=bob.id))
         time.sleep(0.8)
         need(bob.ask("remove", room=room, who=cy.id)[0] == 200, "set-up: the calls did not cross")
         time.sleep(0.15)

@@ -7,32 +7,31 @@ When the partition heals, the revocation spreads. Every page and publish is refu
 --control heals the partition before the command, which is then refused.
 """
 
-import sys
 import time
 
-from operator_rooms import need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, b, c, d = stores(net, 4)
-    relay = node(net, "relay", more='[impairment]\nblocked = "cut"')
-    need(within(30, lambda: relay.ready() and relay.status()["stores"] == 4), "the relay does not know four stores")
-    need(set(net.fill(100)) == {201}, "publishes were refused")
+with OperatedNetwork() as net:
+    a, b, c, d = net.stores(4)
+    relay = net.node("relay", more='[impairment]\nblocked = "cut"')
+    assume(within(30, lambda: relay.ready() and relay.status()["stores"] == 4), "the relay does not know four stores")
+    assume(set(net.fill(100)) == {201}, "publishes were refused")
     cut = relay.home / "cut"
     cut.write_text("".join(f"{it.address}\n" for it in (a, b, c, d)))
-    need(within(30, lambda: not relay.ready()), "the relay is not cut off")
-    need(d.cli("leave").returncode == 0, "the leave failed")
+    assume(within(30, lambda: not relay.ready()), "the relay is not cut off")
+    assume(d.cli("leave").returncode == 0, "the leave failed")
     d.stop()
-    if "--control" in sys.argv:
+    if CONTROL:
         cut.unlink()
-        need(within(30, lambda: relay.status()["stores"] == 3), "the relay did not hear of the leave")
+        assume(within(30, lambda: relay.status()["stores"] == 3), "the relay did not hear of the leave")
     done = relay.cli("revoke", "c", "--from", "founder.json")
     say("revoke:", done.returncode, (done.stdout + done.stderr).strip())
     cut.unlink(missing_ok=True)
     time.sleep(25)
     say("health:", a.health())
     refused = sum(net.read([a])[1].values())
-    verdict(
-        refused > 0,
+    finish(
+        refused <= 0,
         f"{a.status()['stores']} stores are listed, and {refused} of 32 pages are refused 25 s after the partition",
     )

@@ -10,22 +10,23 @@ came after the backup, and nobody gives anything up, so pages must stay refused.
 import shutil
 import time
 
-from core_net import network
-from harness import fill
-from losses_net import CONTROL, TOPICS, copy, cut_segment, demand_no_hole, start_refusing
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, cut_segment, demand_no_hole, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL
 
-with network() as net:
+with Network(bootstraps=3) as net:
     first, *_ = stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 48)
     time.sleep(2)
-    copy(first.data, first.folder / "backup")
+    copy(first.data, first.home / "backup")
     acked |= fill(stores, TOPICS, 48)
     time.sleep(3)
     for store in stores:
         store.stop()
     shutil.rmtree(first.data)
-    copy(first.folder / "backup", first.data)
-    put_back, *_ = [cut_segment(it) for it in stores]
+    copy(first.home / "backup", first.data)
+    put_back, *_others = [cut_segment(it) for it in stores]
     if CONTROL:
         put_back()
     start_refusing(stores)

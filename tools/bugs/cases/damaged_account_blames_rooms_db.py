@@ -3,12 +3,12 @@
 import sqlite3
 from contextlib import closing
 
-from founded import network
-from harness import need, within
-from leads_net import Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import finish, need, within
 
-with network() as net:
-    *_, home = start(net, 3, 1)
+with Network() as net:
+    *_, home = net.start(3, 1)
     Person(home, "ada").room("Garden")
     home.stop()
     with closing(sqlite3.connect(home.home / "accounts.db")) as database, database:
@@ -17,7 +17,7 @@ with network() as net:
     before = len(home.log())
     home.start()
 
-    def complaints():
+    def complaints() -> list[str]:
         return [line for line in home.log()[before:].splitlines() if ".db" in line]
 
     need(within(30, complaints), "set-up: the node did not meet the damage")

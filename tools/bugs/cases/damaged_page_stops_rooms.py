@@ -3,11 +3,11 @@
 --control: the file is removed.
 """
 
-from damaged_rooms import stopped_with_damage
-from founded import network
-from leads_net import CONTROL, finish
+from ..drivers.damaged_rooms import stopped_with_damage
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
+with Network() as net:
     home, ada, room = stopped_with_damage(net)
     if CONTROL:
         (home.data / "rooms.db").unlink()

@@ -1,16 +1,16 @@
 """A damaged page of `rooms.db` puts rooms out of service. The log and `doctor` must name the file."""
 
-from damaged_rooms import stopped_with_damage
-from founded import network
-from harness import ledgerpost, need, within
-from leads_net import finish
+from ..drivers.damaged_rooms import stopped_with_damage
+from ..drivers.network import Network
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import finish, need, within
 
-with network() as net:
+with Network() as net:
     home, ada, room = stopped_with_damage(net)
     before = len(home.log())
     home.start()
 
-    def complaints():
+    def complaints() -> list[str]:
         ada.ask("messages", room=room)
         return [line for line in home.log()[before:].splitlines() if "malformed" in line or "damaged" in line]
 

@@ -8,12 +8,13 @@ import sqlite3
 import time
 from contextlib import closing
 
-from founded import network, ready
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    home = start(net, 3, 1, edit=lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "20s"\n'))[-1]
+with Network() as net:
+    home = net.start(3, 1, edit=lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "20s"\n'))[-1]
     ada, cy = Person(home, "ada"), Person(home, "cy")
     room = ada.room("Garden", cy, kind="public")
     ada.do("remove", room=room, who=cy.id, ban=True)
@@ -33,7 +34,7 @@ with network() as net:
     home.start()
     ready(home)
 
-    def state():
+    def state() -> list[int]:
         return [it.insist("send", room=room, text="hello")[0] for it in (ada, cy)]
 
     finish(within(10, lambda: state() == [200, 403]), f"Ada's and Cy's sends get {state()}")

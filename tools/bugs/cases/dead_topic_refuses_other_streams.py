@@ -9,14 +9,18 @@ import asyncio
 import collections
 import sys
 import time
+from collections import Counter
+from collections.abc import Sequence
 
-from core_net import network, ready
-from harness import each, need
-from stress_ws import Link
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, each, need
+from ..drivers.websocket import Link, allow_many_files
 
 
-async def subscribe(node, topics):
-    link, answers = await Link.open(node), {}
+async def subscribe(node: Node, topics: Sequence[str]) -> tuple[Link, Counter[str]]:
+    link = await Link.open(node)
+    answers: dict[int, str | None] = {}
     for tag, topic in enumerate(topics, 1):
         link.send(type="subscribe", tag=tag, topic=topic)
     while len(answers) < len(topics):
@@ -25,7 +29,7 @@ async def subscribe(node, topics):
     return link, collections.Counter(filter(None, answers.values()))
 
 
-async def trial(relay, dead, followed, sound):
+async def trial(relay: Node, dead: set[Node], followed: Sequence[str], sound: Sequence[str]) -> Counter[str]:
     old, refused = await subscribe(relay, followed)
     need(not refused, f"set-up: {refused}")
     for store in dead:
@@ -37,12 +41,13 @@ async def trial(relay, dead, followed, sound):
     return refused
 
 
-with network(("impairment", 'rtt = "40ms"')) as net:
+allow_many_files()
+with Network(("impairment", 'rtt = "40ms"'), bootstraps=3) as net:
     *stores, relay = net.grow(*["20GB"] * 12, None)
     time.sleep(3)
     homes = dict(each(lambda n: (f"t{n}", set(net.homes(relay, f"t{n}"))), range(600), 8))
     for turn in range(6):
-        dead = set() if "--control" in sys.argv else homes[f"t{turn}"]
+        dead = set() if CONTROL else homes[f"t{turn}"]
         sound = [topic for topic, its in homes.items() if not its & dead][:200]
         refused = asyncio.run(trial(relay, dead, [f"t{turn}", *(f"k{turn}-{n}" for n in range(99))], sound))
         if refused:

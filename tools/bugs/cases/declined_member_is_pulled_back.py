@@ -7,11 +7,12 @@ room again, and its members see his name. With --control he has also dropped the
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    ada, bob = Person(net.nodes[0], "ada"), Person(net.nodes[1], "bob")
+    ada, bob = Person(net.nodes[0], "ada", rate=UNLIMITED), Person(net.nodes[1], "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="private")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     need(within(10, lambda: bob.id in ada.roles(room)), "set-up: he did not join")
@@ -24,7 +25,10 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
     bob.do("decline", invitation=bob.do("me")["invitations"][0]["id"])
     time.sleep(2)
     ada.ask("set_role", room=room, who=bob.id, role="owner")
-    roles = lambda: [it["role"] for it in bob.do("me")["rooms"] if it.get("role")]
+
+    def roles() -> list[str]:
+        return [it["role"] for it in bob.do("me")["rooms"] if it.get("role")]
+
     within(7, roles)
     print(f"after declining, Bob has the roles {roles()}")
     sys.exit(bool(roles()))

@@ -3,16 +3,14 @@
 Bob's node has the messages before they are deleted. Cy joins afterwards. --control: other words are sent.
 """
 
-import time
-
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, slept, within
 
 WORDS = ["aardvark", "marmalade", "zeppelin"]
 
-with network() as net:
-    nodes = start(net, 3)
+with Network() as net:
+    nodes = net.start(3)
     ada, bob, cy = (Person(node, name) for node, name in zip(nodes, ["ada", "bob", "cy"], strict=True))
     room = ada.room("Garden", bob)
     first, second, name = "abc" if CONTROL else WORDS
@@ -28,10 +26,10 @@ with network() as net:
     for person in (bob, cy):
         need(within(20, lambda: [it["text"] for it in person.messages(room)] == ["kept"]), "set-up: it is still shown")
 
-    def found():
+    def found() -> list[str]:
         contents = b"".join(it.read_bytes() for node in nodes for it in node.data.glob("rooms.db*"))
         # The index leaves out what a word shares with the one before it.
         return [word for word in WORDS if word[1:].encode() in contents]
 
-    within(20, lambda: time.sleep(1) or not found())
+    within(20, lambda: slept(1) and not found())
     finish(not found(), f"the disks still have {found()}")

@@ -9,20 +9,20 @@ With --control each names the room once.
 
 import sys
 import time
-from pathlib import Path
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, need, resident_mib
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    eve = Person(node, "eve")
-    room, before, began = eve.do("create", name="Garden")["room"], resident_mib(node), time.monotonic()
+    eve = Bot(node, "eve")
+    room, before, began = eve.do("create", name="Garden")["room"], node.resident_mib(), time.monotonic()
     statuses = [
         eve.ask("add_device", name=f"d{n}", rooms=[room[:8]] * (1 if CONTROL else 90_000))[0] for n in range(16)
     ]
     need(set(statuses) <= {200, 400, 413}, f"set-up: {statuses}")
-    size, growth = (Path(node.config).parent / "users.db").stat().st_size >> 20, resident_mib(node) - before
+    size, growth = (node.config.parent / "users.db").stat().st_size >> 20, node.resident_mib() - before
     print(
         f"16 calls in {time.monotonic() - began:.0f} s, and her use is {node.call('GET', '/v1/users')[1]['users'][0]['used']}"
     )

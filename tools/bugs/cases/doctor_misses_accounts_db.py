@@ -8,19 +8,20 @@ import os
 import shutil
 import sqlite3
 import sys
-from pathlib import Path
 
-from harness import cluster, ledgerpost, need, within
+from ..drivers.cluster import cluster
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, need, within
 
 os.umask(0o022)
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    file, backup = Path(node.config).with_name("accounts.db"), net.folder / "backup.db"
+    file, backup = node.config.with_name("accounts.db"), net.folder / "backup.db"
     need(node.call("POST", "/v1/chat/me")[0] == 200, "set-up: no account")
     sqlite3.connect(file).backup(sqlite3.connect(backup))
     node.kill()
     shutil.move(backup, file)
-    if "--control" in sys.argv:
+    if CONTROL:
         file.chmod(0o600)
     node.start()
     is_served = within(10, lambda: node.call("POST", "/v1/chat/me")[0] == 200)

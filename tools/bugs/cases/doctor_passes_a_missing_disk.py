@@ -3,24 +3,22 @@
 With --control the disk is there.
 """
 
-import sys
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
-
-with network() as net:
-    store, missed = stores(net, 4)[-1], 0
+with OperatedNetwork() as net:
+    store, missed = net.stores(4)[-1], 0
     store.stop()
     disk = net.folder / "disk"
     for folder in (store.data, store.data / "log"):
         folder.rename(disk)
-        folder.symlink_to(disk if "--control" in sys.argv else net.folder / "unmounted" / "disk")
+        folder.symlink_to(disk if CONTROL else net.folder / "unmounted" / "disk")
         passes = store.cli("doctor").returncode == 0
         store.start()
-        need(within(20, lambda: not store.running() or store.health()[0]), "the node neither started nor failed")
+        assume(within(20, lambda: not store.running() or store.health()[0]), "the node neither started nor failed")
         say(f"doctor passes: {passes}; {store.log().splitlines()[-1]}")
         missed += passes != store.running()
         store.stop()
         folder.unlink()
         disk.rename(folder)
-    verdict(missed, f"doctor misjudges {missed} of 2")
+    finish(not missed, f"doctor misjudges {missed} of 2")

@@ -4,21 +4,20 @@ A restore has left half of that file. On the stopped node `doctor` exits with 0 
 With --control the node runs.
 """
 
-import sys
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, within
-
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     User(relay, "grace").do("create", name="Hers")
     relay.stop()
     file = relay.home / "accounts.db"
     file.write_bytes(file.read_bytes()[: file.stat().st_size // 2])
-    if "--control" in sys.argv:
-        need(within(30, relay.start().ready), "the node did not start")
+    if CONTROL:
+        assume(within(30, relay.start().ready), "the node did not start")
     done = relay.cli("doctor")
     is_named = "accounts.db" in done.stdout
-    verdict(not is_named, f"doctor exits with {done.returncode}, and names the damaged file: {is_named}")
+    finish(is_named, f"doctor exits with {done.returncode}, and names the damaged file: {is_named}")

@@ -5,25 +5,27 @@ Each fault is made alone, and then undone. With --control none is made.
 
 import shutil
 import subprocess
-import sys
+from collections.abc import Callable
 
-from operator_rooms import User, back_up, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.backups import back_up
+from ..drivers.network import HOST
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-control = "--control" in sys.argv
-with network() as net:
-    other = stores(net)[0]
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    other = net.stores()[0]
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     User(relay, "grace")
     relay.stop()
     home = relay.home
     make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout irc.key -out irc.pem"
     subprocess.run(make.split(), cwd=home, check=True, capture_output=True)
     with relay.config.open("a") as config:
-        config.write(f'[irc]\nlisten = "{net.ip}:6697"\ntls = {{ certificate = "irc.pem", key = "irc.key" }}\n')
+        config.write(f'[irc]\nlisten = "{HOST}:6697"\ntls = {{ certificate = "irc.pem", key = "irc.key" }}\n')
     sound, missed = back_up(relay, "sound", data=True), []
-    faults = {
+    faults: dict[str, Callable[[], object]] = {
         "users.db cut short": lambda: (home / "users.db").write_text('{"form'),
         "another node's data": lambda: shutil.copytree(other.data, relay.data, dirs_exist_ok=True),
         "a missing certificate": (home / "irc.pem").unlink,
@@ -34,14 +36,14 @@ with network() as net:
     for name, fault in faults.items():
         shutil.rmtree(home)
         shutil.copytree(sound, home)
-        if not control:
+        if not CONTROL:
             fault()
         passes = relay.cli("doctor").returncode == 0
         relay.start()
-        need(within(20, lambda: not relay.running() or relay.health()[0]), "the node neither started nor failed")
+        assume(within(20, lambda: not relay.running() or relay.health()[0]), "the node neither started nor failed")
         is_sound = relay.running() and not (home / "irc.key").stat().st_mode & 0o007
         say(f"{name}: doctor passes: {passes}; {relay.log().splitlines()[-1][:200]}")
-        need(is_sound or not control, "the sound node does not start")
+        assume(is_sound or not CONTROL, "the sound node does not start")
         missed += [name] * (passes != is_sound)
         relay.stop()
-    verdict(missed, f"doctor misjudges {len(missed)} of {len(faults)}: {missed}")
+    finish(not missed, f"doctor misjudges {len(missed)} of {len(faults)}: {missed}")

@@ -6,39 +6,26 @@ Sam retries with the same key, so his message has the time of its first try. Bob
 With --control, Sam's second try has another key.
 """
 
-import json
 import sys
-import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
-from pathlib import Path
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need, within
+from ..drivers.webhooks import collect_texts
 
-hooks = []
-
-
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        hooks.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"].get("text"))
-        self.send_response_only(204)
-        self.end_headers()
-
-
-server = HTTPServer(("127.0.0.1", 0), Receiver)
-threading.Thread(target=server.serve_forever, daemon=True).start()
+hook, hooks = collect_texts()
 
 with cluster('--nodes 6 --stores 3 --set api.notifications.allowed_networks=["127.0.0.1/32"]') as net:
     here, there, remote = net.relays
-    ada, bob, sam = Person(here, "ada", rate=100_000), Person(there, "bob"), Person(remote, "sam")
-    bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
+    ada, bob, sam = Bot(here, "ada", rate=100_000), Bot(there, "bob"), Bot(remote, "sam")
+    bob.do("add_webhook", url=hook)
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     sam.do("join", link=link)
     each(lambda _: ada.do("send", room=room, text="x" * 200), range(3000))
     sam.texts(room)
-    blocked = Path(remote.config).with_name("blocked")
+    blocked = remote.config.with_name("blocked")
     blocked.write_text("".join(f"{it.address}\n" for it in net.nodes if it is not remote))
     time.sleep(1.5)
     need(sam.ask("send", room=room, text="hello", key="a")[0] == 503, "set-up: the first try did not fail")

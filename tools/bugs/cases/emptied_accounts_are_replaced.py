@@ -7,25 +7,24 @@ key is in the users' log, or her calls get 503 and the node leaves the file as i
 """
 
 import os
-import sys
 
-from operator_rooms import User, need, stores, verdict
-from ops import network, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    a, _, _ = stores(net)
+with OperatedNetwork() as net:
+    a, _, _ = net.stores()
     ada = User(a, "ada")
     ada.do("create", name="Garden")
     account, file = ada.caught_up()["account"], a.home / "accounts.db"
     a.stop()
-    size = 4096 if "--control" in sys.argv else 0
+    size = 4096 if CONTROL else 0
     os.truncate(file, size)
     a.start()
-    need(within(30, a.ready), "the node is not ready")
+    assume(within(30, a.ready), "the node is not ready")
     status, me = ada.ask("me")
     is_other = status == 200 and me["account"] != account
-    verdict(
-        is_other or status != 200 and file.stat().st_size != size,
-        f"`me` gets {status}{' as another account' * is_other}; the file has {file.stat().st_size} bytes;"
-        f" the log names it {a.log().count('accounts.db')} times; health: {a.health()[1]}",
+    finish(
+        not is_other and (status == 200 or file.stat().st_size == size),
+        f"`me` gets {status}{' as another account' * is_other}; the file has {file.stat().st_size} bytes; the log names it {a.log().count('accounts.db')} times; health: {a.health()[1]}",
     )

@@ -5,13 +5,13 @@
 
 import shutil
 
-from founded import network
-from harness import fill, need, within
-from leads_net import CONTROL, finish, start
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, finish, need, within
 
 COUNT = 20
-with network() as net:
-    stores = start(net, 3)
+with Network() as net:
+    stores = net.start(3)
     fill(stores, ["t"], COUNT)
     for store in stores:
         store.stop()

@@ -18,32 +18,34 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from harness import cluster, need, within
-from talk import add_user
+from ..drivers.api import Api, Json
+from ..drivers.cluster import cluster
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need, within
 
-arrivals = []
+arrivals: list[float] = []
 
 
-def chat(node, call, **fields):
+def chat(node: Api, call: str, **fields: object) -> Json:
     status, answer = node.call("POST", f"/v1/chat/{call}", json.dumps(fields))
     need(status == 200, f"set-up: {call} got {status} {answer}")
     return answer
 
 
-def serve(link):
+def serve(link: socket.socket) -> None:
     with suppress(OSError):
         link = link if "--plain" in sys.argv else tls.wrap_socket(link, server_side=True)
         request = link.recv(65536)
         if request.startswith(b"POST /bob"):
             arrivals.append(time.monotonic())
             link.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
-        while not request.startswith(b"POST /bob") and "--control" not in sys.argv:
+        while not request.startswith(b"POST /bob") and not CONTROL:
             link.sendall(b"HTTP/1.1 100 Continue\r\n\r\n" * 10_000)
         while link.recv(65536):
             pass
 
 
-def listen():
+def listen() -> None:
     while True:
         threading.Thread(target=serve, args=(server.accept()[0],), daemon=True).start()
 
@@ -80,14 +82,17 @@ with tempfile.TemporaryDirectory() as keys:
     threading.Thread(target=listen, daemon=True).start()
     with cluster('--nodes 4 --stores 3 --set api.notifications.allowed_networks=["127.0.0.1/32"]') as net:
         node = net.relays[0]
-        ada, bob, eve = (add_user(node, name) for name in ("ada", "bob", "eve"))
+        ada, bob, eve = (User(node, name) for name in ("ada", "bob", "eve"))
         room = chat(ada, "create", name="Garden", kind="public")["room"]
         for user in (bob, eve):
             chat(user, "join", link=chat(ada, "link", room=room)["link"])
         chat(bob, "add_webhook", url=f"{site}/bob")
         for number in range(8):
             chat(eve, "add_webhook", url=f"{site}/eve{number}")
-        ticks = lambda: sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().split()[13:15]))
+
+        def ticks() -> int:
+            return sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().split()[13:15]))
+
         chat(ada, "send", room=room, text="@eve hello")
         time.sleep(1)
         before, start = ticks(), time.monotonic()

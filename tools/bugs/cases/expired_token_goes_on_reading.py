@@ -10,21 +10,22 @@ With --control the tokens are revoked instead.
 import sys
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, need
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    ada, devices = Person(node, "ada"), {}
+    ada, devices = Bot(node, "ada"), {}
     for n in range(5):
-        device = Person(
+        device = Bot(
             node, "ada", ada.do("add_device", name=f"d{n}", expires_in="1h" if CONTROL else f"{4 + n}s")["token"]
         )
-        devices[f"d{n}"] = device, device.node.listen("news")
+        devices[f"d{n}"] = device, device.listen("news")
     for turn in range(60):
         if CONTROL and turn % 5 == 0 and 20 <= turn <= 40:
             ada.do("revoke_device", name=f"d{turn // 5 - 4}")
-        ended = [name for name, (device, _) in devices.items() if device.node.page("news")[0] == 401]
+        ended = [name for name, (device, _) in devices.items() if device.page("news")[0] == 401]
         need(node.publish("news", " ".join(["ended:", *ended]))[0] == 201, "set-up: a publish failed")
         time.sleep(0.2)
     need(

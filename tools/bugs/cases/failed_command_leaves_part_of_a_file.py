@@ -13,17 +13,19 @@ import tempfile
 import time
 from pathlib import Path
 
-from chat_rooms import CONTROL
-from harness import binary, cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.programs import BINARY, Done
+from ..drivers.steps import CONTROL, need, within
 
 
-def run(*args, most=None, dies=False):
-    def limit():
+def run(*args: str | Path, most: int | None = None, dies: bool = False) -> Done:
+    def limit() -> None:
         signal.signal(signal.SIGXFSZ, signal.SIG_DFL if dies else signal.SIG_IGN)
+        assert most is not None
         resource.setrlimit(resource.RLIMIT_FSIZE, (most, most))
 
     return subprocess.run(
-        [binary(), *map(str, args)], capture_output=True, text=True, preexec_fn=limit if most and not CONTROL else None
+        [BINARY, *map(str, args)], capture_output=True, text=True, preexec_fn=limit if most and not CONTROL else None
     )
 
 
@@ -50,7 +52,7 @@ with cluster("--nodes 3 --stores 3") as net, tempfile.TemporaryDirectory() as sc
         wrong.append("found")
     (folder / "record").write_text("an earlier run's")
     bench = subprocess.Popen(
-        [binary(), "bench", "workloads/quick.toml", "--dir", folder / "bench", "--record", folder / "record"],
+        [BINARY, "bench", "workloads/quick.toml", "--dir", folder / "bench", "--record", folder / "record"],
         stderr=subprocess.DEVNULL,
     )
     need(within(30, (folder / "bench").exists), "set-up: the bench did not start")

@@ -6,26 +6,28 @@ says "you invited bob before", and any other name that she has no operators left
 --control gives the first try a folder that does not exist, which fails before anything is counted.
 """
 
-import sys
+from pathlib import Path
 
-import room
-from operator_rooms import need, verdict
-from ops import network
+from ..drivers.disks import fill_up, small_disk
+from ..drivers.operators import OperatedNetwork
+from ..drivers.programs import Done
+from ..drivers.steps import CONTROL, assume, finish, need_own_namespaces
 
-room.enter()
-with network() as net:
+need_own_namespaces()
+with OperatedNetwork() as net:
     net.invite("ada", "--operators", 2, "--nodes", 16)
     stick = net.folder / "stick"
-    room.small_disk(stick, "64k")
-    ballast = room.fill_up(stick)
+    small_disk(stick, "64k")
+    ballast = fill_up(stick)
 
-    def invite(name, folder=stick):
+    def invite(name: str, folder: Path = stick) -> Done:
         return net.cli("invite", name, "--from", "ada.json", "--out", folder / f"{name}.json")
 
-    first = invite("bob", stick / "none" if "--control" in sys.argv else stick)
-    need(first.returncode == 1 and not (stick / "bob.json").exists(), "the first try did not fail")
+    first = invite("bob", stick / "none" if CONTROL else stick)
+    assume(first.returncode == 1 and not (stick / "bob.json").exists(), "the first try did not fail")
     ballast.unlink()
     tries = [invite("bob"), invite("bob2")]
-    verdict(
-        all(it.returncode for it in tries), f"the next tries: {[(it.returncode, it.stderr.strip()) for it in tries]}"
+    finish(
+        not all(it.returncode for it in tries),
+        f"the next tries: {[(it.returncode, it.stderr.strip()) for it in tries]}",
     )

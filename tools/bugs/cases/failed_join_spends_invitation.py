@@ -6,19 +6,18 @@ The failed try spends that, and leaves files which refuse the next. With --contr
 
 import os
 import subprocess
-import sys
 
-from operator_rooms import need, verdict
-from ops import network, say
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say
 
-need(os.environ.get("IN_OWN_NAMESPACES"), "it mounts a file system, so run it through tools.bugs")
-with network() as net:
+assume(os.environ.get("IN_OWN_NAMESPACES"), "it mounts a file system, so run it through tools.bugs")
+with OperatedNetwork() as net:
     stuck = 0
     for pages in range(5):
         disk = net.folder / f"disk{pages}"
         disk.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256k", "tmpfs", disk], check=True)
-        (disk / "filler").write_bytes(b"" if "--control" in sys.argv else bytes(4096 * (64 - pages)))
+        (disk / "filler").write_bytes(b"" if CONTROL else bytes(4096 * (64 - pages)))
         net.invite(f"ada{pages}", "--nodes", 1)
         join = ["join", f"ada{pages}.json", "--config", disk / "node" / "node.toml"]
         done = net.cli(*join)
@@ -28,4 +27,4 @@ with network() as net:
             say(f"{pages} pages free, and then room: {done.stderr.strip()}")
         stuck += done.returncode != 0
         subprocess.run(["umount", disk], check=True)
-    verdict(stuck, f"{stuck} of 5 joins stay refused once there is room")
+    finish(not stuck, f"{stuck} of 5 joins stay refused once there is room")

@@ -7,14 +7,14 @@ The disk has no room for `users.db` during a sign-up, which gets 503. The same l
 
 import errno
 
-from disks_net import WRITES, Disk
-from founded import network
-from harness import need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.disks import WRITES, Disk
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
+with Network() as net:
     disk = Disk(net)
-    *_, relay = start(net, 3, 1, env=disk.env)
+    *_, relay = net.start(3, 1, env=disk.env)
     admin = Person(relay, "admin", relay.token)
     code = admin.do("sign_up_link")["code"]
     if not CONTROL:
@@ -22,5 +22,5 @@ with network() as net:
         status, answer = admin.ask("sign_up", code=code, name="Grace")
         need(status == 503, f"set-up: the sign-up got {status} {answer}")
         disk.mend()
-    status, _ = admin.insist("sign_up", code=code, name="Grace")
+    status = admin.insist("sign_up", code=code, name="Grace")[0]
     finish(status == 200, f"a link that has given no token gets {status}")

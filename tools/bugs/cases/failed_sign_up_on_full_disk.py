@@ -6,14 +6,15 @@ and the same link is tried again.
 --control: the disk is not filled.
 """
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from room import enter, fill_up, sh, small_disk
+from ..drivers.disks import fill_up, small_disk
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.programs import sh
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
 
-enter()
-with network() as net:
-    *_, relay = start(net, 3, 1)
+need_own_namespaces()
+with Network() as net:
+    *_, relay = net.start(3, 1)
     relay.stop()
     sh(f"cp -a {relay.home} {net.folder}/copy")
     small_disk(relay.home, "16m")

@@ -7,20 +7,23 @@ Of five stores one dies, and two are stopped and started again. At their first s
 import socket
 import time
 
-from founded import network
-from harness import each, fill, need, within
-from leads_net import CONTROL, finish, start
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, each, finish, need, within
 
-with network() as net:
-    a, b, c, d, e = start(net, 5)
+with Network() as net:
+    a, b, c, d, e = net.start(5)
     fill([a, b], [f"t{n}" for n in range(8)], 100)
     time.sleep(3)
-    c.stop(), d.stop(), e.kill()
+    c.stop()
+    d.stop()
+    e.kill()
     for node in [] if CONTROL else [c, d]:
         with socket.create_server(("127.0.0.1", node.port)):
             node.start()
             need(node.child.wait(20) == 1, "set-up: the start did not fail")
-    c.start(), d.start()
+    c.start()
+    d.start()
     began = time.monotonic()
     is_ready = within(60, lambda: c.ready() and d.ready())
     print(

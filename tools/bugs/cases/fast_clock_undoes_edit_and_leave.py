@@ -10,8 +10,10 @@ import time
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
-from harness import cluster, need, within
-from suspects_drivers import CONTROL, DAY, Clock, Person
+from ..drivers.clocks import DAY, Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 RETENTION = 30
 
@@ -22,10 +24,15 @@ with TemporaryDirectory() as folder:
         cluster(f'--nodes 5 --stores 3 --set store.retention="{RETENTION}s"') as net,
     ):
         first, second = net.relays
-        ada, eve, bob = Person(first, "ada"), Person(first, "eve"), Person(second, "bob")
+        ada, eve, bob = (
+            Person(first, "ada", pace=BRISK, rate=UNLIMITED),
+            Person(first, "eve", pace=BRISK, rate=UNLIMITED),
+            Person(second, "bob", pace=BRISK, rate=UNLIMITED),
+        )
         room = ada.do("create", name="garden", kind="public")["room"]
         link = ada.do("link", room=room)["link"]
-        bob.do("join", link=link), eve.do("join", link=link)
+        bob.do("join", link=link)
+        eve.do("join", link=link)
         talk = bob.do("direct", who=eve.id)["room"]
         eve.do("accept", invitation=eve.invitation(talk))
 
@@ -35,9 +42,10 @@ with TemporaryDirectory() as folder:
         clock.set(0)
         time.sleep(3)
         ada.do("edit", room=room, message=message, text="never mind")
-        eve.do("leave", room=room), eve.do("leave", room=talk)
+        eve.do("leave", room=room)
+        eve.do("leave", room=talk)
 
-        def undone():
+        def undone() -> list[str]:
             page, members = bob.do("messages", room=room)["messages"], bob.do("members", room=room)["members"]
             found = {
                 "edit": any("hunter2" in it["text"] for it in page),

@@ -5,14 +5,18 @@
 
 import time
 
-from founded import network, ready
-from harness import fill, need
-from leads_net import CONTROL, finish, start
-from suspects_drivers import DAY, Clock
+from ..drivers.clocks import DAY, Clock
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    here, there, _ = start(net, 3, size="100MB")
-    used = lambda: sum(it["disk"]["used"] for it in here.call("GET", "/v1/operators")[1]["operators"] if not it["own"])
+with Network() as net:
+    here, there, _ = net.start(3, size="100MB")
+
+    def used() -> int:
+        return sum(it["disk"]["used"] for it in here.call("GET", "/v1/operators")[1]["operators"] if not it["own"])
+
     fill([there], [f"t{n}" for n in range(8)], 100, 30_000)
     time.sleep(3)
     before, clock = used(), Clock(net.folder)

@@ -4,25 +4,26 @@
 """
 
 import time
+from typing import Any
 
-from harness import cluster, need, within
-from leads_net import finish
-from suspects_drivers import CONTROL, DAY, Clock, restart, start, stop
-from talk import add_user
+from ..drivers.clocks import DAY, Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, finish, need, within
 
 with cluster("--nodes 4 --stores 3") as net:
     relay, clock = net.relays[0], Clock(net.folder)
-    restart(relay)
-    ada = add_user(relay, "ada")
+    relay.restart()
+    ada = User(relay, "ada")
 
-    def used():
+    def used() -> Any:
         return next(it["used"]["publish"] for it in relay.call("GET", "/v1/users")[1]["users"] if it["name"] == "ada")
 
     need(ada.publish("general", "x" * 50_000)[0] == 201, "set-up: a publish was refused")
     before = used()
-    stop(relay)
+    relay.stop()
     clock.set(0 if CONTROL else 40 * DAY)
-    start(relay, clock.env)
+    relay.start(clock.env)
     need(within(30, lambda: ada.publish("general", "x")[0]), "set-up: the node did not start")
     time.sleep(5)
     clock.set(0)

@@ -9,13 +9,15 @@ import sys
 import time
 from collections import Counter
 
-from harness import cluster, each
+from ..drivers.cluster import cluster
+from ..drivers.steps import CONTROL, each
 
-TOPICS, refusals = 600 if "--control" in sys.argv else 1, Counter()
+TOPICS = 600 if CONTROL else 1
+refusals: Counter[tuple[int, str]] = Counter()
 
 with cluster("--nodes 30 --stores 30 --set store.max_bytes=40MB") as net:
 
-    def send(n):
+    def send(n: int) -> bool:
         for _ in range(3):
             with net.nodes[n % 30].open(
                 "POST", f"/v1/topics/busy{n % TOPICS}/messages", f"{n} ".ljust(20_000, "x").encode()

@@ -6,9 +6,11 @@ Exits with 1 while they refuse. With `--control` it is away too briefly to be fe
 import sys
 import time
 
-from harness import cluster, each, fill
+from ..drivers.cluster import cluster
+from ..drivers.history import fill
+from ..drivers.steps import CONTROL, each
 
-away = 2 if "--control" in sys.argv else 20
+away = 2 if CONTROL else 20
 with cluster("--nodes 6 --stores 5") as net:
     stores, relay = net.stores, net.relays[0]
     fill([relay], ["general"], 20)

@@ -8,38 +8,42 @@ remove if it is damaged. With --control it only restarts.
 
 import logging
 import sys
-from pathlib import Path
+from collections.abc import Iterable
+from typing import Any
 
-from clients_net import background, chat, python_client, shared_room
-from harness import cluster, need, within
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import python_client
+from ..drivers.steps import CONTROL, background, need, within
 
 logging.getLogger("ledgerpost").setLevel(logging.ERROR)
 Rooms = python_client().Rooms
 
 with cluster("--nodes 5 --stores 3") as net:
     near, far = net.relays
-    bot, ada = add_user(near, "bot"), add_user(far, "ada")
-    room, texts, rebuilt = shared_room(ada, bot), {}, []
+    bot, ada = User(near, "bot", pace=PATIENT), User(far, "ada", pace=PATIENT)
+    room = shared_room(ada, bot)
+    rebuilt: list[bool] = []
+    texts: dict[str, str] = {}
 
-    def keep(updates):
+    def keep(updates: Iterable[Any]) -> None:
         for update in updates:
             texts.update((it.id, it.text) for it in update.messages + update.edited)
             rebuilt.extend([True] * update.rebuilt)
 
     background(keep, Rooms(near.api, bot.token).follow())
-    order = chat(ada, "send", room=room, text="meet at 5")["id"]
+    order = ada.do("send", room=room, text="meet at 5")["id"]
     need(within(10, lambda: order in texts), "set-up: the message did not come")
 
     near.kill()
-    if "--control" not in sys.argv:
-        for path in Path(near.data).glob("rooms.db*"):
+    if not CONTROL:
+        for path in near.data.glob("rooms.db*"):
             path.unlink()
-    chat(ada, "edit", room=room, message=order, text="meet at 7")
-    last = chat(ada, "send", room=room, text="see above")["id"]
+    ada.do("edit", room=room, message=order, text="meet at 7")
+    last = ada.do("send", room=room, text="see above")["id"]
     near.start()
     need(within(60, lambda: last in texts), "set-up: follow did not go on")
     within(10, lambda: texts[order] == "meet at 7")
-    page = chat(bot, "messages", room=room)["messages"][0]["text"]
+    page = bot.do("messages", room=room)["messages"][0]["text"]
     print(f"the room says {page!r}, and follow has given {texts[order]!r} ({len(rebuilt)} updates said rebuilt)")
     sys.exit(texts[order] != page)

@@ -9,11 +9,12 @@ All three then put their files back, as health says. Every store must become rea
 import sys
 import time
 
-from core_net import network
-from harness import fill, missing, within
-from losses_net import CONTROL, cut_segment, start_refusing
+from ..drivers.history import fill, missing
+from ..drivers.losses import cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, within
 
-with network() as net:
+with Network(bootstraps=3) as net:
     losers = net.grow(*["1GB"] * 3)
     acked = fill(losers, [f"t{it}" for it in range(24)], 96)
     time.sleep(3)
@@ -31,6 +32,6 @@ with network() as net:
     if CONTROL:
         net.grow(*["1GB"] * 11)
     is_served = within(60, lambda: all(it.ready() for it in net.nodes) and missing(losers, acked) == 0)
-    refusing = sum("refusing reads" in str(it.health()) for it in net.nodes)
+    refusing = sum("refusing reads" in str(it.health()[1]) for it in net.nodes)
     print("pages are whole" if is_served else f"{refusing} of 14 stores still refuse reads with all files back")
     sys.exit(not is_served)

@@ -6,14 +6,14 @@ after that refusal pass them. With --control it publishes 100 a second. It needs
 """
 
 import json
-import os
 import subprocess
 import sys
 import tempfile
 import time
-from pathlib import Path
 
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.steps import CONTROL, need, within
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -28,26 +28,15 @@ for (let n = 0; n < 3000 * burst; n++) {
 await Promise.all(all);
 process.stdout.write(JSON.stringify([sent, failed]), () => process.exit());
 """
-web, burst = Path.cwd() / "web", "1" if "--control" in sys.argv else "3"
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
+burst = "1" if CONTROL else "3"
 with cluster("--nodes 5 --stores 3 --rtt-ms 200 --loss-percent 2") as net, tempfile.TemporaryDirectory() as scratch:
     a, b = net.relays
     heard = b.listen("t")
     time.sleep(5)
-    (program := Path(scratch) / "send.mjs").write_text(PROGRAM)
     done = subprocess.run(
-        [
-            "node",
-            "--experimental-websocket",
-            "--no-warnings",
-            "--import",
-            "tsx",
-            program,
-            web / "src/client/index.ts",
-            burst,
-        ],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": a.api, "LEDGERPOST_TOKEN": a.token},
+        typescript_program(scratch, PROGRAM, burst),
+        cwd=WEB,
+        env=client_env(a.api, a.token),
         capture_output=True,
         text=True,
         timeout=120,

@@ -9,29 +9,30 @@ Three stores lose the end of a segment, and refuse reads. One operator stops a s
 import sys
 import time
 
-from core_net import network
-from harness import fill, missing, need, within
-from losses_net import CONTROL, TOPICS, copy, cut_segment, start_refusing
+from ..drivers.history import fill, missing
+from ..drivers.losses import TOPICS, copy, cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
+with Network(bootstraps=3) as net:
     first, *_ = stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 96)
     time.sleep(3)
     for store in stores:
         store.stop()
-    copy(first.data / "log", first.folder / "backup")
-    put_back, *_ = [cut_segment(it) for it in stores]
+    copy(first.data / "log", first.home / "backup")
+    put_back, *_others = [cut_segment(it) for it in stores]
     start_refusing(stores)
     time.sleep(3)
     first.stop()
     if CONTROL:
         put_back()
     else:
-        copy(f"{first.folder}/backup/.", first.data / "log")
+        copy(f"{first.home}/backup/.", first.data / "log")
     first.start()
-    holes = []
+    holes: list[int | None] = []
 
-    def is_whole():
+    def is_whole() -> bool:
         holes.append(missing([first], acked))
         return holes[-1] == 0
 

@@ -10,32 +10,36 @@ import shutil
 import sys
 from pathlib import Path
 
-from core_net import network, ready
-from harness import fill, missing, need, within
-from room import enter, fill_up, sh, small_disk
+from ..drivers.disks import fill_up, small_disk
+from ..drivers.history import fill, missing
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.programs import sh
+from ..drivers.steps import CONTROL, need, need_own_namespaces, within
 
-enter()
-with network() as net:
-    sound, ends, disk = net.grow(*["1GB"] * 3), [], Path("/dev/shm/disk")
+need_own_namespaces()
+with Network(bootstraps=3) as net:
+    sound, disk = net.grow(*["1GB"] * 3), Path("/dev/shm/disk")
+    ends: list[int] = []
     small_disk(disk, "200m")
-    store, relay = nodes = [net.add("50MB"), net.add(None)]
+    store, relay = nodes = [net.add("50MB"), net.add()]
     for node in nodes:
         node.data.mkdir(exist_ok=True)
         node.data.symlink_to(shutil.move(node.data, disk / node.name))
-        if "--control" not in sys.argv:
-            (node.folder / "log.txt").symlink_to(disk / f"{node.name}.txt")
-            (node.folder / "log.txt").touch()
+        if not CONTROL:
+            (node.home / "log.txt").symlink_to(disk / f"{node.name}.txt")
+            (node.home / "log.txt").touch()
 
-    def start():
+    def start() -> None:
         for node in nodes:
             # The end of a log's last page is room too.
-            with open(node.folder / "log.txt", "ab") as log:
+            with open(node.home / "log.txt", "ab") as log:
                 log.truncate(-(-log.tell() // 4096) * 4096)
             node.start()
         for node in nodes:
-            need(within(60, lambda it=node: not it.running() or it.health()), "set-up: a node neither ran nor ended")
+            need(within(60, lambda: not node.running() or node.health()[1]), "set-up: a node neither ran nor ended")
 
-    def stop():
+    def stop() -> None:
         for node in nodes:
             node.stop()
             ends.append(node.child.returncode)
@@ -54,8 +58,8 @@ with network() as net:
     for _ in range(2):
         for number in range(200):
             via = nodes[number % 2]
-            text, key = f"{number} ".ljust(5000, "x"), {"Idempotency-Key": os.urandom(8).hex()}
-            status, answer = via.publish(f"t{number % 9}", text, **key)
+            text, key = f"{number} ".ljust(5000, "x"), os.urandom(8).hex()
+            status, answer = via.publish(f"t{number % 9}", text, key)
             if status == 201:
                 acked[answer["id"]] = f"t{number % 9}", text
             elif via.running():

@@ -7,28 +7,32 @@ Once all of them have been answered, only "hello" is published, one at a time. T
 
 import sys
 import time
-from pathlib import Path
+from typing import Any
 
-from harness import cluster, each, need
-from suspects_drivers import CONTROL, restart
+from ..drivers.cluster import cluster
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 9 --stores 8 --rtt-ms 20") as net:
     (relay,) = net.relays
-    config = Path(relay.config)
+    config = relay.config
     config.write_text(config.read_text().replace('queue = "0s"', 'queue = "3s"\nbottleneck = "60kB/s"'))
-    restart(relay)
+    relay.restart()
     time.sleep(15)
     need(relay.publish("t0", "hello")[0] == 201, "set-up: a small publish was refused")
-    end, answers = time.monotonic() + 60, []
+    end = time.monotonic() + 60
+    answers: list[int] = []
 
-    def send(_):
+    def send(_: int) -> None:
         while time.monotonic() < end:
             answers.append(relay.publish(f"t{len(answers) % 40}", "x" * 20_000)[0])
             time.sleep(0.5 if CONTROL else 0.05)
 
     each(send, range(1 if CONTROL else 12))
-    sent = lambda: relay.call("GET", "/v1/status")[1]["counters"]["wire_bytes_sent"]
-    calm, before, last = time.monotonic(), sent(), 0
+
+    def sent() -> Any:
+        return relay.call("GET", "/v1/status")[1]["counters"]["wire_bytes_sent"]
+
+    calm, before, last = time.monotonic(), sent(), 0.0
     for number in range(60):
         began = time.monotonic() - calm
         if began < 110 and relay.publish(f"t{number}", "hello")[0] != 201:

@@ -10,9 +10,9 @@ import signal
 import time
 from collections import defaultdict
 
-from clients_net import background
-from harness import cluster, need
-from leads_net import CONTROL, Person, finish
+from ..drivers.cluster import cluster
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, background, finish, need
 
 with cluster("--nodes 5 --stores 3 --rtt-ms 200 --set store.retention=60s") as net:
     here, there = net.relays
@@ -23,7 +23,7 @@ with cluster("--nodes 5 --stores 3 --rtt-ms 200 --set store.retention=60s") as n
     os.kill(there.pid, signal.SIGSTOP)
     time.sleep(1)
 
-    def talk():
+    def talk() -> None:
         for number in itertools.count():
             ada.ask("send", room=room, text=str(number))
             time.sleep(0.25)

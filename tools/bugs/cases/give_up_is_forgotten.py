@@ -7,28 +7,30 @@ wait for it". A minute later all three still wait for the first, and its message
 --control waits 25 s, and not 3, before the same commands.
 """
 
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, *dead = stores(net)
+with OperatedNetwork() as net:
+    a, *dead = net.stores()
     time.sleep(4)
-    need(set(net.fill(100)) == {201}, "publishes were refused")
+    assume(set(net.fill(100)) == {201}, "publishes were refused")
     for it in dead:
-        it.kill()
+        it.crash()
     time.sleep(1)
     new = [net.join(f"{it}2", it.name).start() for it in dead]
-    time.sleep(25 if "--control" in sys.argv else 3)
+    time.sleep(25 if CONTROL else 3)
     for lost, on in [(dead[0], new[1]), (dead[1], a), (dead[1], new[0])]:
-        need(within(20, lambda: on.cli("give-up", lost.id[:8]).returncode == 0, 0.5), "give-up was refused")
-    is_excused = lambda: dead[0].id in new[1].status()["store"]["replica"]["excused"]
+        assume(within(20, lambda: on.cli("give-up", lost.id[:8]).returncode == 0, 0.5), "give-up was refused")
+
+    def is_excused() -> bool:
+        return dead[0].id in new[1].status()["store"]["replica"]["excused"]
+
     say("the new store counts the first as given up:", is_excused())
     serves = net.all_ready(60)
-    verdict(
-        not serves,
+    finish(
+        serves,
         "all are ready"
         if serves
         else f"after a minute it counts as given up: {is_excused()}; health: {str(a.health())[:90]}",

@@ -10,16 +10,18 @@ import shutil
 import sys
 import time
 
-from core_net import network
-from harness import fill, ledgerpost, within
-from losses_net import CONTROL, TOPICS, copy, cut_segment, start_refusing
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, within
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     fill(stores, TOPICS, 48)
     time.sleep(3)
     for store in stores:
-        copy(store.data / "log", store.folder / "backup")
+        copy(store.data / "log", store.home / "backup")
     fill(stores, TOPICS, 48)
     time.sleep(3)
     for store in stores:
@@ -30,7 +32,7 @@ with network() as net:
             continue
         shutil.rmtree(store.data / "log")
         if "--older" in sys.argv:
-            copy(store.folder / "backup", store.data / "log")
+            copy(store.home / "backup", store.data / "log")
     start_refusing(stores)
     for store in stores:
         done = ledgerpost("give-up", store.id, "--config", store.config)

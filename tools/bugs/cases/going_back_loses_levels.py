@@ -3,24 +3,27 @@
 The level is set under this release. With --control the node is restored from the same copy, but never runs 0.4.0 again.
 """
 
-import os
 import shutil
-import sys
 import time
+from pathlib import Path
 
-from operator_rooms import User, back_up, confirm, stores, verdict
-from ops import BINARY, network
+from ..drivers.api import Json
+from ..drivers.backups import back_up, confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.programs import BINARY, old_release
+from ..drivers.steps import CONTROL, finish
 
-OLD = os.environ["LEDGERPOST_OLD"]
-with network(binary=OLD) as net:
-    store = stores(net)[1]
+OLD = old_release()
+with OperatedNetwork(OLD) as net:
+    store = net.stores()[1]
     grace = User(store, "grace")
     room = grace.do("create", name="First")["room"]
     store.stop()
     copy = back_up(store, "copy", data=True)
 
-    def run(binary):
-        store.binary = binary
+    def run(binary: Path) -> Json:
+        store.program = binary
         confirm(store.start())
         return grace.caught_up()
 
@@ -30,9 +33,9 @@ with network(binary=OLD) as net:
     store.stop()
     shutil.rmtree(store.home)
     shutil.copytree(copy, store.home)
-    run(BINARY if "--control" in sys.argv else OLD)
+    run(BINARY if CONTROL else OLD)
     grace.do("create", name="Second")
     time.sleep(7)
     store.stop()
     level = next(it["notify"] for it in run(BINARY)["rooms"] if it["id"] == room)
-    verdict(level != "all", f"the level is {level}")
+    finish(level == "all", f"the level is {level}")

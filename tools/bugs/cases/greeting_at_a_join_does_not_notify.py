@@ -7,39 +7,31 @@ The greeting does not notify.
 --control: the bot waits until Bob's join has been answered.
 """
 
-import json
 import sys
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from founded import network, ready
-from harness import need, within
-from leads_net import CONTROL, Person, add, finish, start
-from suspects_drivers import Clock
+from ..drivers.clocks import Clock
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
+from ..drivers.webhooks import collect_texts
 
-hooks = []
+hook, hooks = collect_texts()
 
-
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        hooks.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"].get("text"))
-        self.send_response_only(204)
-        self.end_headers()
-
-
-server = HTTPServer(("127.0.0.1", 0), Receiver)
-threading.Thread(target=server.serve_forever, daemon=True).start()
-
-with network() as net:
+with Network() as net:
     clock = Clock(net.folder)
     clock.set(-3 if "--slow" in sys.argv else 0)
-    start(net, 3)
-    allow = lambda text: text + '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
-    slow, far = add(net, "slow", env=clock.env), add(net, "far", rtt="600ms", edit=allow)
+    net.start(3)
+
+    def allow(text: str) -> str:
+        return text + '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
+
+    slow, far = net.launch("slow", env=clock.env), net.launch("far", rtt="600ms", edit=allow)
     ready(slow, far)
     ada, bob, cy = Person(slow, "ada", rate=10_000), Person(far, "bob"), Person(far, "cy")
-    bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
+    bob.do("add_webhook", url=hook)
     room = ada.room("Garden", cy, kind="public")
     cy.messages(room)
     link = ada.do("link", room=room)["link"]

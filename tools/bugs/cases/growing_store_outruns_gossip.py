@@ -10,37 +10,40 @@ then not ready for up to a minute at a time, and publishes and pages are refused
 
 import sys
 import time
+from collections.abc import Sequence
+from functools import partial
 
-from core_net import network, ready
-from harness import each, need, within
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, each, need, within
 
-CONTROL = "--control" in sys.argv
 TOPICS = [f"topic{n}" for n in range(300)]
 
 
-def spans(nodes):
+def spans(nodes: Sequence[Node]) -> list[int]:
     return [(node.status().get("store") or {}).get("replica", {}).get("spans") for node in nodes]
 
 
-def large_store(net):
+def large_store(net: Network) -> Node:
     """Before each step a store waits for 3 s, and for up to 3 more that its id sets. A short wait only saves time."""
-    while int((node := net.add("1000GB", 16 if CONTROL else 32)).id[:16], 16) % 3000 > 500:
+    while int((node := net.add("1000GB", serials=16 if CONTROL else 32)).id[:16], 16) % 3000 > 500:
         pass
     node.start()
     ready(node)
     return node
 
 
-def refusals(node):
-    asks = [ask for it in TOPICS for ask in (lambda it=it: node.publish(it, "hello"), lambda it=it: node.page(it))]
+def refusals(node: Node) -> list[str | None]:
+    asks = [ask for it in TOPICS for ask in (partial(node.publish, it, "hello"), partial(node.page, it))]
     return [reply.get("message") for status, reply in each(lambda ask: ask(), asks, 60) if status not in (200, 201)]
 
 
-with network() as net:
+with Network(bootstraps=3) as net:
     small = net.grow(*["20GB"] * 4)
     large = [large_store(net) for _ in range(3)]
     (relay,) = net.grow(None)
-    began, last, since, stuck = time.monotonic(), None, 0, []
+    began, last, since = time.monotonic(), None, 0.0
+    stuck: list[Node] = []
     while not stuck and len(small) < 14 and time.monotonic() - began < 300:
         if (now := spans(large)) != last:
             last, since = now, time.monotonic()
@@ -55,13 +58,12 @@ with network() as net:
     need(CONTROL or stuck or min(spans(large)) > 80, "set-up: the large stores took too few places")
 
     began, store = time.monotonic() - 6, (stuck or large)[0]
-    print(store.health())
+    print(store.health()[1])
     own, others = each(refusals, [store, relay])
     print(*set(own + others), sep="\n")
     within(90, store.ready)
     unready = time.monotonic() - began if stuck else 0
     print(
-        f"with no fault, a large store was not ready for {unready:.0f} s; of {2 * len(TOPICS)} requests, "
-        f"{len(own)} were refused through it and {len(others)} through a relay"
+        f"with no fault, a large store was not ready for {unready:.0f} s; of {2 * len(TOPICS)} requests, {len(own)} were refused through it and {len(others)} through a relay"
     )
     sys.exit(1 if stuck or own or others else 0)

@@ -4,16 +4,15 @@ The client's line holds what the node sends. Its user publishes over HTTP, waits
 History then has the second message first. --control: the line holds nothing. It needs `npm ci` in web/.
 """
 
-import os
 import subprocess
 import time
-from pathlib import Path
 
-from clients_net import Proxy
-from founded import network, ready
-from harness import need
-from leads_net import CONTROL, add, finish, start
-from suspects_drivers import Clock
+from ..drivers.clocks import Clock
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, finish, need
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -25,23 +24,22 @@ await client.publish("t", "second");
 process.exit();
 """
 
-web = Path.cwd() / "web"
-with network() as net:
+with Network() as net:
     clock = Clock(net.folder)
     clock.set(-5)
-    start(net, 3)
-    node = add(net, "stepped", env=clock.env)
+    net.start(3)
+    node = net.launch("stepped", env=clock.env)
     ready(node)
     line = Proxy(node.api)
-    (program := net.folder / "ada.mjs").write_text(PROGRAM)
     client = subprocess.Popen(
-        ["node", "--experimental-websocket", "--no-warnings", "--import", "tsx", program, web / "src/client/index.ts"],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": line.url, "LEDGERPOST_TOKEN": node.token},
+        typescript_program(net.folder, PROGRAM),
+        cwd=WEB,
+        env=client_env(line.url, node.token),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
     )
+    assert client.stdout
     need(client.stdout.readline() == "ok\n", "set-up: the program does not publish")
     if not CONTROL:
         line.down.clear()

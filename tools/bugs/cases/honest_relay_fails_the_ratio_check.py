@@ -8,27 +8,33 @@ import collections
 import sys
 import threading
 import time
-from pathlib import Path
 
-from harness import cluster, need
-from suspects_drivers import CONTROL, restart
+from ..drivers.api import Json
+from ..drivers.cluster import cluster
+from ..drivers.steps import CONTROL, need
 
 LINE = 'queue = "3s"\nbottleneck = "60kB/s"'
 
 with cluster("--nodes 9 --stores 8 --rtt-ms 20") as net:
     (relay,) = net.relays
-    config = Path(relay.config)
+    config = relay.config
     config.write_text(config.read_text().replace('queue = "0s"', LINE))
-    restart(relay)
-    accounts = lambda: [it for store in net.stores if (it := store.peers().get(relay.id))]
-    distrust = lambda: sum(not it["trusted"] for it in accounts())
+    relay.restart()
+
+    def accounts() -> list[Json]:
+        return [it for store in net.stores if (it := store.peers().get(relay.id))]
+
+    def distrust() -> int:
+        return sum(not it["trusted"] for it in accounts())
+
     time.sleep(15)
     need(relay.publish("t0", "hello")[0] == 201, "set-up: a small publish was refused")
     need(not distrust(), "set-up: it is distrusted before the load")
 
-    end, answers, most = time.monotonic() + 60, [], 0
+    end, most = time.monotonic() + 60, 0
+    answers: list[int] = []
 
-    def send():
+    def send() -> None:
         while time.monotonic() < end:
             answers.append(relay.publish(f"t{len(answers) % 40}", "x" * 20_000)[0])
             time.sleep(0.5 if CONTROL else 0.05)

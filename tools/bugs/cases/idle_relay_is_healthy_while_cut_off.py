@@ -5,16 +5,15 @@
 import sys
 import time
 
-from founded import network
-from harness import need
-from record_rooms import cut, start
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need
 
-with network() as net:
-    *_, relay = start(net, 3, 1)
+with Network() as net:
+    *_, relay = net.start(3, 1, irc=False)
     time.sleep(45)
-    cut(net, [relay])
+    net.cut([relay])
     time.sleep(60)
-    if "--control" in sys.argv:
+    if CONTROL:
         relay.publish("t", "x")
         time.sleep(5)
     health = relay.call("GET", "/v1/health")

@@ -8,31 +8,35 @@ With --control the 1,500 send the same messages over HTTP, and keep their WebSoc
 
 import asyncio
 import sys
+from collections.abc import Sequence
 
-from harness import cluster, each, fill, need
-from stress_ws import Link
-from talk import add_user
+from ..drivers.api import Json
+from ..drivers.cluster import Cluster, cluster
+from ..drivers.history import fill
+from ..drivers.node import Node
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, each, need
+from ..drivers.websocket import Link, allow_many_files
 
 SENDERS, READERS, LARGE, BACKLOG = 1500, 50, "x" * 65_000, 3000
-control = "--control" in sys.argv
 
 
-async def answer(link):
+async def answer(link: Link) -> Json:
     while (it := await asyncio.wait_for(link.receive(), 30))["type"] == "hello":
         pass
     return it
 
 
-async def ask(link, **request):
+async def ask(link: Link, **request: object) -> Json:
     link.send(tag=1, **request)
     return await answer(link)
 
 
-async def main(net, node, senders, readers, bob):
+async def main(net: Cluster, node: Node, senders: Sequence[User], readers: Sequence[User], bob: User) -> bool:
     idle, sent = [], 0
     for n, sender in enumerate(senders):
         idle.append(await Link.open(sender))
-        if control:
+        if CONTROL:
             sent += sender.publish(f"t{n % 50}", LARGE)[0] == 201
         else:
             sent += (await ask(idle[-1], type="publish", topic=f"t{n % 50}", text=LARGE))["type"] == "published"
@@ -58,14 +62,13 @@ async def main(net, node, senders, readers, bob):
     errors += [it["message"] for it in (published, last) if it["type"] == "error"]
     print(*sorted(set(errors)), sep="\n")
     print(
-        f"{SENDERS - sent} of {SENDERS} senders were refused; 20 s later the idle node counts {held >> 20} MiB of buffers; "
-        f"{dropped} of {READERS} prompt readers were dropped, Bob's publish got `{published['type']}`, "
-        f"and his resume brought {got} of {BACKLOG} messages"
+        f"{SENDERS - sent} of {SENDERS} senders were refused; 20 s later the idle node counts {held >> 20} MiB of buffers; {dropped} of {READERS} prompt readers were dropped, Bob's publish got `{published['type']}`, and his resume brought {got} of {BACKLOG} messages"
     )
     return bool(errors) or sent < SENDERS
 
 
+allow_many_files()
 with cluster("--nodes 6 --stores 5") as net:
     node = net.relays[0]
-    users = each(lambda n: add_user(node, f"user{n}"), range(SENDERS + READERS + 1), 4)
+    users = each(lambda n: User(node, f"user{n}"), range(SENDERS + READERS + 1), 4)
     sys.exit(asyncio.run(main(net, node, users[:SENDERS], users[SENDERS:-1], users[-1])))

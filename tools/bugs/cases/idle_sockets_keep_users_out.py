@@ -12,9 +12,12 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
-from harness import binary, cluster, each, need, within
-from suspects_drivers import CONTROL, Person
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, each, need, within
 
 FEW_FILES = "--few-files" in sys.argv
 SOCKETS, SECONDS = (500 if FEW_FILES else 1000) if CONTROL else 9000, 20
@@ -22,8 +25,9 @@ resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NO
 need(resource.getrlimit(resource.RLIMIT_NOFILE)[0] > SOCKETS + 100, "set-up: too few files are allowed")
 
 
-def crowd(address):
-    poll, links, end, opened = select.epoll(), {}, time.monotonic() + SECONDS, 0
+def crowd(address: str) -> None:
+    poll, end, opened = select.epoll(), time.monotonic() + SECONDS, 0
+    links: dict[int, socket.socket] = {}
     while time.monotonic() < end:
         while len(links) < SOCKETS:
             link = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
@@ -40,16 +44,16 @@ with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
     if FEW_FILES:
         node.kill()
-        command = ["prlimit", "--nofile=1024", binary(), "node", "--config", node.config]
-        node.child = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        command: list[str | Path] = ["prlimit", "--nofile=1024", BINARY, "node", "--config", node.config]
+        node.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         need(within(30, node.ready), "set-up: the node did not come back")
-    ada = Person(node, "ada").link
+    ada = Person(node, "ada", pace=BRISK, rate=UNLIMITED)
     host, port = node.api.removeprefix("http://").split(":")
     other = multiprocessing.get_context("fork").Process(target=crowd, args=((host, int(port)),))
     other.start()
     time.sleep(2)
 
-    def publish(n):
+    def publish(n: int) -> tuple[int, float]:
         time.sleep(n / 4)
         began = time.monotonic()
         return ada.publish("t", "hello")[0], time.monotonic() - began

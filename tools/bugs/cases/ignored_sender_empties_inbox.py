@@ -10,20 +10,25 @@ With --accounts each call is from a new account. With --control she calls it 150
 import sys
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 4 --stores 3") as net:
-    ada, cy, eve = (Person(net.relays[0], it) for it in ("ada", "cy", "eve"))
-    bob = Person(net.stores[0], "bob")
-    who, senders = bob.account, lambda: sorted(it["from_name"] for it in bob.do("me")["invitations"])
+    ada, cy, eve = (Bot(net.relays[0], it) for it in ("ada", "cy", "eve"))
+    bob = Bot(net.stores[0], "bob")
+    who = bob.account
+
+    def senders() -> list[str]:
+        return sorted(it["from_name"] for it in bob.do("me")["invitations"])
+
     bob.do("ignore", who=eve.account)
     ada.do("invite", room=ada.do("create", name="Garden")["room"], who=who)
     cy.do("send", room=cy.do("direct", who=who)["room"], text="are you there?")
     need(within(10, lambda: senders() == ["ada", "cy"]), "set-up: the invitations did not come")
     first, began = bob.do("me")["invitations"][0]["id"], time.monotonic()
     for turn in range(150 if CONTROL else 200):
-        (Person(net.relays[0], f"eve{turn}") if "--accounts" in sys.argv else eve).do("direct", who=who)
+        (Bot(net.relays[0], f"eve{turn}") if "--accounts" in sys.argv else eve).do("direct", who=who)
     print(f"Eve took {time.monotonic() - began:.0f} s")
     time.sleep(5)
     left = [it for it in senders() if it in ("ada", "cy")]

@@ -11,12 +11,13 @@ import shutil
 import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    keepers, one, two = stores(net), node(net, "one"), node(net, "two")
-    need(net.all_ready(), "the relays are not ready")
+with OperatedNetwork() as net:
+    keepers, one, two = net.stores(), net.node("one"), net.node("two")
+    assume(net.all_ready(), "the relays are not ready")
     ada, bob, cy = User(one, "ada"), User(two, "bob"), User(one, "cy")
     room = ada.do("create", name="Garden", kind="private")["room"]
     link = ada.do("link", room=room)["link"]
@@ -29,19 +30,21 @@ with network() as net:
     folders = [shutil.move(it.data, net.folder / f"old-{it}") for it in keepers]
     for it in keepers:
         it.start()
-    need(net.all_ready() and within(30, two.start().ready), "the nodes did not come back")
-    if "--control" not in sys.argv:
+    assume(net.all_ready() and within(30, two.start().ready), "the nodes did not come back")
+    if not CONTROL:
         ada.do("remove", room=room, who=cy.do("me")["account"])
     ada.do("send", room=room, text="later")
     time.sleep(66)
-    need(bob.texts(room) == ["later"], "Bob's page is not as expected before the import")
+    assume(bob.texts(room, limit=100) == ["later"], "Bob's page is not as expected before the import")
 
     cursor = bob.do("me")["cursor"]
     done = keepers[0].cli("import", folders[1])
-    need(done.returncode == 0, done.stderr)
+    assume(done.returncode == 0, done.stderr)
     say(done.stdout.strip())
     if "--updates" in sys.argv:
         is_given = within(30, lambda: bob.do("updates", after=cursor)["messages"], 1)
-        verdict(not is_given, f"updates gave {int(is_given)} of 1 imported messages")
-    has_it = within(30, lambda: "apart" in bob.texts(room), 1)
-    verdict(not has_it, f"after the import Ada's page has {ada.texts(room)}, and Bob's {bob.texts(room)}")
+        finish(is_given, f"updates gave {int(is_given)} of 1 imported messages")
+    has_it = within(30, lambda: "apart" in bob.texts(room, limit=100), 1)
+    finish(
+        has_it, f"after the import Ada's page has {ada.texts(room, limit=100)}, and Bob's {bob.texts(room, limit=100)}"
+    )

@@ -13,10 +13,13 @@ import subprocess
 import sys
 import time
 
-from core_net import network, ready
-from harness import binary, fill
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL
 
-with network(("store", 'retention = "20s"')) as net:
+with Network(("store", 'retention = "20s"'), bootstraps=3) as net:
     via, other, copied = stores = net.grow(*["1GB"] * 3)
     time.sleep(3)
     fill(stores, ["general"], 300, 2000)
@@ -34,11 +37,11 @@ with network(("store", 'retention = "20s"')) as net:
         via.stop()
         via.start()
         ready(via)
-        time.sleep(15 * ("--control" in sys.argv))
+        time.sleep(15 * (CONTROL))
     before = via.status()
     print("the node gives the retention as", before["store"]["retention_seconds"])
     command = subprocess.Popen(
-        [binary(), "import", net.folder / "copy", "--config", via.config],
+        [BINARY, "import", net.folder / "copy", "--config", via.config],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,

@@ -12,15 +12,18 @@ import re
 import shutil
 import subprocess
 import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
-from disks_net import READS, Disk
-from founded import network, ready
-from harness import binary, fill, missing, need, within
-from leads_net import CONTROL, finish, start
-from room import enter
+from ..drivers.disks import READS, Disk
+from ..drivers.history import fill, missing
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
 
 
-def stopped(stores, change):
+def stopped(stores: Sequence[Node], change: Callable[[Node], object]) -> None:
     for store in stores:
         store.stop()
     for store in stores:
@@ -30,23 +33,23 @@ def stopped(stores, change):
     ready(*stores)
 
 
-def go_back(store):
+def go_back(store: Node) -> None:
     store.data.rename(store.home / "apart")
     (store.home / "before").rename(store.data)
 
 
-enter()
-with network() as net:
-    stores, disk = start(net, 3), Disk(net)
+need_own_namespaces()
+with Network() as net:
+    stores, disk = net.start(3), Disk(net)
     fill(stores, ["earlier"], 3)
     stopped(stores, lambda store: shutil.copytree(store.data, store.home / "before"))
     acked = fill(stores, [f"topic-{n}" for n in range(10)], 300)
     stopped(stores, go_back)
     need(within(20, lambda: missing(stores, acked) == len(acked)), "set-up: the network still has the messages")
 
-    def bring_in(folder):
+    def bring_in(folder: Path) -> bool:
         done = subprocess.run(
-            [binary(), "import", folder, "--config", stores[1].config],
+            [BINARY, "import", folder, "--config", stores[1].config],
             env=disk.env,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

@@ -7,28 +7,31 @@ client there gets the direct ones as live lines. No fault. With --control he wai
 
 import sys
 import time
+from typing import Any
 
-from clients_net import Irc, background, chat, python_client, shared_room
-from harness import cluster, need, within
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import python_client
+from ..drivers.steps import CONTROL, background, collect, need, within
 
-control = "--control" in sys.argv
 with cluster("--nodes 5 --stores 3 --rtt-ms 40 --set ledger.allowances=false") as net:
     a, b = net.relays
-    ada, old, new = add_user(a, "ada"), add_user(a, "bob"), add_user(b, "bob")
-    chat(add_user(b, "cy"), "me")
-    room, talk = shared_room(ada, old), chat(ada, "direct", who=chat(old, "me")["account"])["room"]
-    chat(old, "direct", who=chat(ada, "me")["account"])
+    ada, old, new = User(a, "ada", pace=PATIENT), User(a, "bob", pace=PATIENT), User(b, "bob", pace=PATIENT)
+    User(b, "cy", pace=PATIENT).do("me")
+    room, talk = shared_room(ada, old), ada.do("direct", who=old.do("me")["account"])["room"]
+    old.do("direct", who=ada.do("me")["account"])
     for place in (room, talk):
-        last = [chat(ada, "send", room=place, text=f"old {n}") for n in range(20)][-1]
-        chat(old, "mark_read", room=place, message=last["id"])
+        last = [ada.do("send", room=place, text=f"old {n}") for n in range(20)][-1]
+        old.do("mark_read", room=place, message=last["id"])
     time.sleep(20)
-    rooms, updates, irc = python_client().Rooms(b.api, new.token), [], None if control else Irc(b.irc, new.token)
+    rooms, irc = python_client().Rooms(b.api, new.token), None if CONTROL else IrcReader(new)
+    updates: list[Any] = []
     need(within(10, lambda: not rooms.me().catching_up), "set-up: the new user is not ready")
-    rooms.import_account(chat(old, "export")["account"])
-    time.sleep(5 if control else 0)
-    background(lambda stream: [updates.append(it) for it in stream], rooms.follow())
-    irc = irc or Irc(b.irc, new.token)
+    rooms.import_account(old.do("export")["account"])
+    time.sleep(5 if CONTROL else 0)
+    background(collect, updates, rooms.follow())
+    irc = irc or IrcReader(new)
     time.sleep(5)
     unread = sum(it.unread for it in rooms.me().rooms)
     rooms.close()

@@ -7,26 +7,32 @@ expired, whoever joins the room is shown the message. The retention is 60 s, and
 --old: the other stores run 0.4.0. --control: the store is stopped, and nothing is imported.
 """
 
-import os
 import sys
 import time
 
-from founded import network, ready
-from harness import each, ledgerpost, need
-from leads_net import CONTROL, Person, finish, start
-from room import enter
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person, User
+from ..drivers.programs import BINARY, ledgerpost, old_release
+from ..drivers.steps import CONTROL, each, finish, need, need_own_namespaces
 
-enter()
-with network() as net:
-    edit = lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "60s"\n')
-    *stores, one, two = start(net, 6, 2, edit=edit, program="--old" in sys.argv and os.environ["LEDGERPOST_OLD"])
+need_own_namespaces()
+with Network() as net:
+
+    def edit(text: str) -> str:
+        return text.replace("\n[store]\n", '\n[store]\nretention = "60s"\n')
+
+    *stores, one, two = net.start(6, 2, edit=edit, program=old_release() if "--old" in sys.argv else BINARY)
     for node in (stores[1], one, two) if "--old" in sys.argv else ():
         node.stop()
-        node.program = None
+        node.program = BINARY
         node.start()
         ready(node)
     ada, bob, cy = Person(one, "ada", rate=1000), Person(one, "bob", rate=1000), Person(two, "cy", rate=1000)
-    texts = lambda person, room: [it["text"] for it in person.messages(room)]
+
+    def texts(person: User, room: str) -> list[str]:
+        return [it["text"] for it in person.messages(room)]
+
     time.sleep(5)
     links = {}
     for number in range(24):

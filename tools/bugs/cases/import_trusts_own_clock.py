@@ -10,24 +10,23 @@ it is wrong, and says "The network holds all 0 unexpired messages". Whoever then
 import os
 import shutil
 import subprocess
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say
 
-with network() as net:
-    nodes = stores(net, 4)
-    need(set(net.fill(200)) == {201}, "publishes were refused")
+with OperatedNetwork() as net:
+    nodes = net.stores(4)
+    assume(set(net.fill(200)) == {201}, "publishes were refused")
     shim = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-    clock = {"LD_PRELOAD": shim, "FAKETIME": "+0" if "--control" in sys.argv else "+40d", "DONT_FAKE_MONOTONIC": "1"}
+    clock = {"LD_PRELOAD": shim, "FAKETIME": "+0" if CONTROL else "+40d", "DONT_FAKE_MONOTONIC": "1"}
     importer = nodes[-1]
     for it in nodes:
         it.stop()
     folders = [shutil.move(it.data, net.folder / f"old-{it}") for it in nodes]
     for it in nodes:
         it.start()
-    need(net.all_ready(60), "the stores did not come back")
+    assume(net.all_ready(60), "the stores did not come back")
     importer.stop()
     importer.start(env=clock)
     time.sleep(6)
@@ -35,7 +34,7 @@ with network() as net:
     codes = set()
     for folder in folders:
         done = subprocess.run(
-            [net.binary, "import", folder, "--config", importer.config],
+            [net.program, "import", folder, "--config", importer.config],
             env={**os.environ, **clock},
             capture_output=True,
             text=True,
@@ -44,8 +43,8 @@ with network() as net:
         say(done.returncode, (done.stdout or done.stderr).strip())
         codes.add(done.returncode)
     holes, refusals = net.read(nodes[:1])
-    need(not refusals, f"pages were refused: {refusals}")
-    verdict(
-        codes == {0} and holes,
+    assume(not refusals, f"pages were refused: {refusals}")
+    finish(
+        codes != {0} or not holes,
         f"every import exited with {codes}, and history lacks {sum(holes.values())} of 200 messages",
     )

@@ -7,16 +7,16 @@ invitation, and `join` a config and a key without a credential. With --control n
 import fcntl
 import os
 import subprocess
-import sys
 import time
 
-from operator_rooms import verdict
-from ops import BINARY, network, say
+from ..drivers.operators import OperatedNetwork
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, say
 
-with network() as net:
+with OperatedNetwork() as net:
     stuck = 0
     for command in ("invite ada --from founder.json", "join founder.json --config new/node.toml"):
-        if "--control" not in sys.argv:
+        if not CONTROL:
             lock = os.open(net.folder, os.O_RDONLY)
             fcntl.flock(lock, fcntl.LOCK_EX)
             with subprocess.Popen([BINARY, *command.split()], cwd=net.folder) as child:
@@ -26,4 +26,4 @@ with network() as net:
         done = net.cli(*command.split())
         say(command, done.stderr.strip())
         stuck += done.returncode != 0
-    verdict(stuck, f"{stuck} of 2 repeats are refused")
+    finish(not stuck, f"{stuck} of 2 repeats are refused")

@@ -9,11 +9,12 @@ With --control the removal has no `undo`.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 5 --stores 3") as net:
-    ada, bob = Person(net.relays[0], "ada"), Person(net.relays[1], "bob")
+    ada, bob = Person(net.relays[0], "ada", rate=UNLIMITED), Person(net.relays[1], "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="private")["room"]
     ada.do("invite", room=room, who=bob.id)
     bob.accept(room)

@@ -9,17 +9,17 @@
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_rooms import verdict
-from ops import network
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, finish
 
-control, cases = "--control" in sys.argv, [it for it in ("folder", "race") if it in sys.argv] or ["folder", "race"]
-with network() as net, ThreadPoolExecutor(2) as pool:
+cases = [it for it in ("folder", "race") if it in sys.argv] or ["folder", "race"]
+with OperatedNetwork() as net, ThreadPoolExecutor(2) as pool:
 
-    def invite(name, out):
-        return net.cli("invite", name, "--from", "founder.json", "--out", name if control else out).returncode == 0
+    def invite(name: str, out: str) -> bool:
+        return net.cli("invite", name, "--from", "founder.json", "--out", name if CONTROL else out).returncode == 0
 
     spent = "folder" in cases and not invite("ada", "new/") and not invite("ada", "ada.json")
     rounds = range(60 * ("race" in cases))
     both = sum(all(list(pool.map(invite, [f"a{n}", f"b{n}"], [f"out{n}"] * 2))) for n in rounds)
-    replaced = 0 if control else both
-    verdict(spent or replaced, f"a failed invite spent its name: {spent}; invitations overwritten: {replaced}")
+    replaced = 0 if CONTROL else both
+    finish(not spent and not replaced, f"a failed invite spent its name: {spent}; invitations overwritten: {replaced}")

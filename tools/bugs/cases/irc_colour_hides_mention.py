@@ -7,19 +7,20 @@ With --control the words are bold, whose code has no digits.
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from clients_net import Irc
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 on, off = ("\x02", "\x02") if CONTROL else ("\x0304", "\x03")
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    ada, bot = Person(net.nodes[0], "ada"), Person(net.nodes[1], "bot")
+    ada, bot = Person(net.nodes[0], "ada", rate=UNLIMITED), Person(net.nodes[1], "bot", rate=UNLIMITED)
     room = ada.do("create", name="Builds")["room"]
     bot.do("join", link=ada.do("link", room=room)["link"])
-    Irc(bot.node.irc, bot.link.token).ask(f"PRIVMSG &builds-{room[:8]} :{on}@ada{off} your build {on}failed{off}")
-    need(within(10, lambda: ada.history(room)), "set-up: the message did not come")
+    IrcReader(bot).ask(f"PRIVMSG &builds-{room[:8]} :{on}@ada{off} your build {on}failed{off}")
+    need(within(10, lambda: ada.messages(room)), "set-up: the message did not come")
     results = {
-        "the mention": ada.history(room)[0]["mentions_me"],
+        "the mention": ada.messages(room)[0]["mentions_me"],
         "the search": ada.do("search", text="failed")["messages"],
     }
 missed = [what for what, result in results.items() if not result]

@@ -7,22 +7,20 @@ The client keeps each line until a REDACT names it.
 import re
 import sys
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from talk import Irc
+from ..drivers.irc import Irc
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    a, b, _ = start(net, 3)
+with Network() as net:
+    a, b, _ = net.start(3)
     ada, bob = Person(a, "ada"), Person(b, "bob")
     room = ada.room("Garden", bob)
-    irc, lines = Irc(ada, "message-tags batch draft/message-redaction"), []
+    irc = Irc(ada, "message-tags batch draft/message-redaction")
+    lines = irc.heard
 
-    def hear(word):
-        need(
-            within(10, lambda: lines.extend(irc.ask("LIST")) or any(word in it for it in lines)),
-            f"set-up: no line has {word}",
-        )
+    def hear(word: str) -> None:
+        need(within(10, lambda: any(word in it for it in irc.poll())), f"set-up: no line has {word}")
 
     hear(" JOIN ")
     message = bob.do("send", room=room, text="the door code is" + (" " if CONTROL else "\n") + "swordfish")["id"]

@@ -7,19 +7,22 @@ message. Bob deletes that, and no `REDACT` names the line. With --control the no
 import re
 import time
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, cut, finish, heal, start
-from talk import Irc
+from ..drivers.irc import Irc
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    *_, here, there = start(net, 3, 2)
+with Network() as net:
+    *_, here, there = net.start(3, 2)
     ada, bob, cy = Person(here, "ada"), Person(there, "bob"), Person(there, "cy")
     room = ada.room("Garden", bob, cy)
-    irc, lines = Irc(ada, "message-tags batch draft/message-redaction"), []
+    irc = Irc(ada, "message-tags batch draft/message-redaction")
+    lines = irc.heard
 
-    def hear(word, count=1):
-        heard = lambda: lines.extend(irc.ask("LIST")) or sum(word in it for it in lines) >= count
+    def hear(word: str, count: int = 1) -> None:
+        def heard() -> bool:
+            return sum(word in it for it in irc.poll()) >= count
+
         need(within(30, heard), f"set-up: too few lines have {word}")
 
     hear(" JOIN ")
@@ -27,11 +30,11 @@ with network() as net:
     cy.do("react", room=room, message=message, emoji="heart")
     hear("reacted")
     if not CONTROL:
-        cut(net, [here])
+        net.cut([here])
     for call in ("unreact", "react"):
         time.sleep(1)
         cy.do(call, room=room, message=message, emoji="heart")
-    heal(net)
+    net.heal()
     hear("reacted", 2)
     bob.do("delete", room=room, message=message)
     time.sleep(6)

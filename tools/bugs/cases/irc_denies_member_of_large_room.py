@@ -6,20 +6,21 @@ A public room has 1,100 members. The one with the highest id is a moderator, and
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, each, need, within
-from talk import Irc, add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import Irc
+from ..drivers.people import UNLIMITED, Person, User
+from ..drivers.steps import CONTROL, each, need, within
 
 MEMBERS = 200 if CONTROL else 1100
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    user = add_user(net.nodes[0], "ada")
+    user = User(net.nodes[0], "ada")
     ada = Person(net.nodes[0], token=user.token)
     room = ada.do("create", name="Square", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
 
-    def member(number):
-        person = Person(net.nodes[1], f"user{number}")
+    def member(number: int) -> Person:
+        person = Person(net.nodes[1], f"user{number}", rate=UNLIMITED)
         person.do("join", link=link)
         return person
 
@@ -37,8 +38,13 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
     said = [it for it in lines if it.endswith(":hello")]
     need(said, "set-up: the message did not come")
     nick, channel = said[0].split()[1][1:].split("!")[0], said[0].split()[3]
-    names = lambda lines: [name for it in lines if " 353 " in it for name in it.split(" :")[-1].split()]
-    has_all = lambda names: len(names) == MEMBERS and f"@{nick}" in names
+
+    def names(lines: list[str]) -> list[str]:
+        return [name for it in lines if " 353 " in it for name in it.split(" :")[-1].split()]
+
+    def has_all(names: list[str]) -> bool:
+        return len(names) == MEMBERS and f"@{nick}" in names
+
     right = {
         "WHOIS": any(" 319 " in it and f"@{channel}" in it for it in irc.ask(f"WHOIS {nick}")),
         "NAMES": has_all(names(irc.ask(f"NAMES {channel}"))),

@@ -9,27 +9,27 @@ With --control the file is sound, and the client comes 2 s after the restart.
 import sys
 import time
 from contextlib import suppress
-from pathlib import Path
 
-from clients_net import Irc, chat, shared_room
-from harness import cluster, each
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, each
 
-is_control = "--control" in sys.argv
+is_control = CONTROL
 
 with cluster("--nodes 4 --stores 3 --set ledger.allowances=false") as net:
     relay = net.relays[0]
-    ada = add_user(relay, "ada")
+    ada = User(relay, "ada", pace=PATIENT)
     room = shared_room(ada)
-    chat(ada, "send", room=room, text="hello")
-    each(lambda n: chat(add_user(relay, f"user{n}"), "create", name="room"), range(500), threads=8)
+    ada.do("send", room=room, text="hello")
+    each(lambda n: User(relay, f"user{n}", pace=PATIENT).do("create", name="room"), range(500), threads=8)
 
-    def is_denied(pause):
+    def is_denied(pause: float) -> bool:
         relay.start()
         time.sleep(pause)
         for _ in range(2000):
             with suppress(OSError):
-                irc = Irc(relay.irc, ada.token)
+                irc = IrcReader(ada)
                 lines = irc.ask(f"CHATHISTORY LATEST &garden-{room[:8]} * 50")
                 print(*(line for line in lines if line.verb in ("FAIL", "PRIVMSG", "NOTICE")))
                 return any("no such room" in line.text for line in lines)
@@ -40,7 +40,7 @@ with cluster("--nodes 4 --stores 3 --set ledger.allowances=false") as net:
     at_restart = is_denied(2 if is_control else 0)
     relay.kill()
     if not is_control:
-        for path in Path(relay.data).glob("rooms.db*"):
+        for path in relay.data.glob("rooms.db*"):
             path.write_bytes(b"damaged " * 1024)
     when_damaged = is_denied(2)
     print(f"a member hears 'no such room': just after a restart, {at_restart}; with a damaged rooms.db, {when_damaged}")

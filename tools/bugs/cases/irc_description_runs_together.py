@@ -3,17 +3,15 @@
 --control: the description has one line.
 """
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from talk import Irc
+from ..drivers.irc import Irc
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    ada = Person(start(net, 3)[0], "ada")
+with Network() as net:
+    ada = Person(net.start(3)[0], "ada")
     ada.do("create", name="Garden", description="seeds tools" if CONTROL else "seeds\ntools")
-    irc, lines = Irc(ada), []
-    need(
-        within(20, lambda: lines.extend(it for it in irc.ask("LIST") if " 332 " in it) or lines),
-        "set-up: no topic came",
-    )
+    irc = Irc(ada)
+    need(within(20, lambda: any(" 332 " in it for it in irc.poll())), "set-up: no topic came")
+    lines = [it for it in irc.heard if " 332 " in it]
     finish("seedstools" not in lines[0], f"the topic's line is {lines[0]}")

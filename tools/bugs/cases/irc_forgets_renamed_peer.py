@@ -7,17 +7,17 @@ reaches her. No fault. With --control she keeps her name.
 
 import time
 
-from clients_net import Irc
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.irc import IrcReader
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    a, b, _ = start(net, 3)
+with Network() as net:
+    a, b, _ = net.start(3)
     ada, bob = Person(a, "ada"), Person(b, "bob")
     room = ada.do("direct", who=bob.id)["room"]
     bob.do("accept", invitation=bob.invitation(room))
-    irc = Irc(b.irc, bob.token)
+    irc = IrcReader(bob)
     time.sleep(1)
     ada.do("send", room=room, text="first")
     need(within(10, lambda: any(it.text == "first" for it in irc.lines)), "set-up: no live line")
@@ -27,7 +27,7 @@ with network() as net:
     if not CONTROL:
         ada.do("rename", name="Ada Lovelace")
     time.sleep(3)
-    irc = Irc(b.irc, bob.token)
+    irc = IrcReader(bob)
     time.sleep(1)
     answer = irc.ask(f"CHATHISTORY AFTER {first.nick} msgid={first.tags['msgid']} 50")
     print(*answer, sep="\n")

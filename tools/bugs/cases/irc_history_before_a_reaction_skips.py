@@ -8,25 +8,29 @@ No fault. With --control his first line is a plain message.
 import sys
 import time
 
-from clients_net import Irc, chat, shared_room
-from harness import cluster, need, within
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader, Line
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     a, b = net.relays
-    ada, bob = add_user(a, "ada"), add_user(b, "bob")
+    ada, bob = User(a, "ada", pace=PATIENT), User(b, "bob", pace=PATIENT)
     room = shared_room(ada, bob)
-    ids = [chat(ada, "send", room=room, text=str(n))["id"] for n in range(30)]
+    ids = [ada.do("send", room=room, text=str(n))["id"] for n in range(30)]
     time.sleep(1)
-    irc = Irc(b.irc, bob.token)
+    irc = IrcReader(bob)
     need(within(10, lambda: any(it.verb == "JOIN" for it in irc.lines)), "set-up: Bob is not in the room")
-    if "--control" in sys.argv:
-        chat(ada, "send", room=room, text="new")
+    if CONTROL:
+        ada.do("send", room=room, text="new")
     elif "--edit" in sys.argv:
-        chat(ada, "edit", room=room, message=ids[4], text="four")
+        ada.do("edit", room=room, message=ids[4], text="four")
     else:
-        chat(ada, "react", room=room, message=ids[4], emoji="heart")
-    posts = lambda lines: [it for it in lines if it.verb == "PRIVMSG"]
+        ada.do("react", room=room, message=ids[4], emoji="heart")
+
+    def posts(lines: list[Line]) -> list[Line]:
+        return [it for it in lines if it.verb == "PRIVMSG"]
+
     need(within(10, lambda: posts(irc.lines)), "set-up: no line came")
     oldest = posts(irc.lines)[0]
     got = posts(irc.ask(f"CHATHISTORY BEFORE {oldest.params[0]} msgid={oldest.tags['msgid']} 100"))

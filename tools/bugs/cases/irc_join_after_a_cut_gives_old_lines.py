@@ -6,25 +6,26 @@ His client gets them all as live lines, though none is unread. This is tried thr
 
 import time
 
-from founded import network
-from harness import each
-from leads_net import CONTROL, Person, cut, finish, heal, start
-from talk import Irc
+from ..drivers.irc import Irc
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish
 
-with network() as net:
-    *_, here, there = start(net, 3, 2, rtt="40ms")
+with Network() as net:
+    *_, here, there = net.start(3, 2, rtt="40ms")
     ada, cy = Person(here, "ada", rate=10_000), Person(there, "cy")
     room = ada.room("Garden", cy, kind="public")
-    link, counts = ada.do("link", room=room)["link"], []
+    link = ada.do("link", room=room)["link"]
+    counts: list[int] = []
     while len(counts) < 3 and not any(counts):
         bob = Person(there, f"bob{len(counts)}")
         irc = Irc(bob)
         if not CONTROL:
-            cut(net, [there])
+            net.cut([there])
         time.sleep(0.5)
         each(lambda _: ada.do("send", room=room, text="old"), range(100))
         time.sleep(10)
-        heal(net)
+        net.heal()
         bob.do("join", link=link)
         time.sleep(5)
         counts.append(sum(" PRIVMSG " in it for it in irc.ask("LIST")))

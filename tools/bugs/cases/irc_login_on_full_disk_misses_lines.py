@@ -9,25 +9,24 @@ a notice of them. A client that was logged in before the disk filled gets them a
 import errno
 import time
 
-from clients_net import Irc
-from disks_net import SYNCS, WRITES, Disk
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from room import enter
+from ..drivers.disks import SYNCS, WRITES, Disk
+from ..drivers.irc import IrcReader
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
 
-enter()
-with network() as net:
+need_own_namespaces()
+with Network() as net:
     disk = Disk(net)
-    *stores, relay = start(net, 3, 1, env=disk.env)
+    *stores, relay = net.start(3, 1, env=disk.env)
     ann, bob = Person(relay, "ann"), Person(stores[0], "bob")
     room = bob.room("Garden", ann)
-    irc = Irc(relay.irc, ann.token) if CONTROL else None
+    irc = IrcReader(ann) if CONTROL else None
     time.sleep(1)
     disk.fail(WRITES | SYNCS, relay.home, errno.ENOSPC)
     bob.do("send", room=room, text="before")
     need(within(10, lambda: ann.ask("me")[0] == 503), "set-up: rooms are still served")
-    irc = irc or Irc(relay.irc, ann.token)
+    irc = irc or IrcReader(ann)
     for number in range(5):
         time.sleep(1)
         bob.do("send", room=room, text=f"during {number}")
@@ -35,7 +34,11 @@ with network() as net:
     disk.mend()
     time.sleep(12)
     bob.do("send", room=room, text="after")
-    said = lambda *verbs: [it.text for it in irc.lines[first:] if it.verb in verbs]
+
+    def said(*verbs: str) -> list[str]:
+        assert irc
+        return [it.text for it in irc.lines[first:] if it.verb in verbs]
+
     need(within(15, lambda: "after" in said("PRIVMSG")), "set-up: the rooms did not come back")
     got, notices = sum(it.startswith("during") for it in said("PRIVMSG")), said("NOTICE", "WARN", "NOTE")
     finish(

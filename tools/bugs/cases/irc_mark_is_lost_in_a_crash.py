@@ -5,13 +5,14 @@
 
 from datetime import UTC, datetime
 
-from founded import network, ready
-from harness import need
-from leads_net import CONTROL, Person, finish, start
-from talk import Irc
+from ..drivers.irc import Irc
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    *_, node = start(net, 3, 1)
+with Network() as net:
+    *_, node = net.start(3, 1)
     ada = Person(node, "ada")
     irc = Irc(ada, "draft/read-marker server-time")
     irc.ask("JOIN #general")

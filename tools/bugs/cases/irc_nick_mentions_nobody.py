@@ -3,18 +3,18 @@
 --control: the account keeps its user's name.
 """
 
-from clients_net import Irc
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.irc import IrcReader
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    node, *_ = start(net, 3)
+with Network() as net:
+    node, *_ = net.start(3)
     ada, bob = Person(node, "ada"), Person(node, "bob")
     if not CONTROL:
         bob.do("rename", name="Robert")
     room = ada.room("Garden", bob)
-    irc, channel = Irc(node.irc, ada.token), f"&garden-{room[:8]}"
+    irc, channel = IrcReader(ada), f"&garden-{room[:8]}"
     names = [it for it in irc.ask(f"NAMES {channel}") if it.verb == "353"][-1].text.split()
     (nick,) = set(names) - {"@ada"}
     irc.ask(f"PRIVMSG {channel} :@{nick} are you there?")

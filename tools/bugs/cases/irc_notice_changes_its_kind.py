@@ -7,18 +7,19 @@ With --control the two later notices are plain ones.
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from clients_net import Irc
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader, Line
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    ada, bot = Person(net.nodes[0], "ada"), Person(net.nodes[1], "bot")
+    ada, bot = Person(net.nodes[0], "ada", rate=UNLIMITED), Person(net.nodes[1], "bot", rate=UNLIMITED)
     room = ada.do("create", name="Builds")["room"]
     bot.do("join", link=ada.do("link", room=room)["link"])
-    irc = Irc(ada.node.irc, ada.link.token)
+    irc = IrcReader(ada)
     irc.ask("LIST")
 
-    def line(word):
+    def line(word: str) -> Line:
         need(within(10, lambda: any(it.text.endswith(word) for it in irc.lines)), f"set-up: no line for {word}")
         return next(it for it in irc.lines if it.text.endswith(word))
 

@@ -15,12 +15,14 @@ import time
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from guards_rooms import CONTROL, Person, export, room_id
-from harness import cluster, need, within
-from talk import Irc
+from ..drivers.cluster import cluster
+from ..drivers.exports import export, room_id
+from ..drivers.irc import Irc
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 4 --stores 3") as net:
-    ada, bob, eve = Person(net.relays[0], "ada"), Person(net.relays[0], "bob"), Person(net.stores[0], "eve")
+    ada, bob, eve = Bot(net.relays[0], "ada"), Bot(net.relays[0], "bob"), Bot(net.stores[0], "eve")
     seed = os.urandom(32)
     founder = Ed25519PrivateKey.from_private_bytes(seed).public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
     address = b"\0" + founder + (b"\0" if CONTROL else b"\1" + bytes.fromhex(bob.account)) + os.urandom(32)
@@ -31,7 +33,7 @@ with cluster("--nodes 4 --stores 3") as net:
     eve.do("describe", room=room, name="Garden")
     eve.do("invite", room=room, who=ada.account)
 
-    irc = Irc(ada.node)
+    irc = Irc(ada)
     need(within(10, lambda: ada.do("me")["invitations"]), "set-up: no invitation came")
     time.sleep(1)
     for command in [f"JOIN &garden-{room[:8]}", "PRIVMSG bob :the door code is 4711"]:

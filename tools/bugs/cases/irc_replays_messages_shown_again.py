@@ -7,29 +7,35 @@ times before the room's last, and no notice. No fault. With --control Bob has ha
 import sys
 import time
 
-from clients_net import Irc, chat, shared_room
-from harness import cluster, need, within
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     a, b = net.relays
-    ada, mal, cy, bob = add_user(a, "ada"), add_user(a, "mal"), add_user(a, "cy"), add_user(b, "bob")
-    room, account = shared_room(ada, mal, cy, bob), lambda user: chat(user, "me")["account"]
-    chat(ada, "set_role", room=room, who=account(mal), role="moderator")
+    ada, mal, cy, bob = (
+        User(a, "ada", pace=PATIENT),
+        User(a, "mal", pace=PATIENT),
+        User(a, "cy", pace=PATIENT),
+        User(b, "bob", pace=PATIENT),
+    )
+    room = shared_room(ada, mal, cy, bob)
+    ada.do("set_role", room=room, who=mal.account, role="moderator")
     for n in range(20):
-        chat(cy, "send", room=room, text=f"old {n}")
-    chat(ada, "send", room=room, text="later")
+        cy.do("send", room=room, text=f"old {n}")
+    ada.do("send", room=room, text="later")
     time.sleep(1)
-    chat(bob, "mark_read", room=room)
-    chat(mal, "purge", room=room, who=account(cy))
+    bob.do("mark_read", room=room)
+    mal.do("purge", room=room, who=cy.account)
     time.sleep(3)
-    irc = Irc(b.irc, bob.token)
+    irc = IrcReader(bob)
     need(within(10, lambda: any(it.verb == "JOIN" for it in irc.lines)), "set-up: Bob is not in the room")
-    if "--control" in sys.argv:
-        chat(ada, "send", room=room, text="live")
+    if CONTROL:
+        ada.do("send", room=room, text="live")
     time.sleep(1)
-    chat(ada, "remove", room=room, who=account(mal), undo=True)
-    need(within(10, lambda: len(chat(bob, "messages", room=room)["messages"]) > 20), "set-up: they are not shown again")
+    ada.do("remove", room=room, who=mal.account, undo=True)
+    need(within(10, lambda: len(bob.do("messages", room=room)["messages"]) > 20), "set-up: they are not shown again")
     time.sleep(2)
     old = sum(it.verb == "PRIVMSG" and it.text.startswith("old") for it in irc.lines)
     print(f"{old} of 20 messages that were sent and read before the login came as live lines")

@@ -10,21 +10,22 @@ import signal
 import sys
 import time
 
-from clients_net import Irc, chat, shared_room
-from harness import cluster, each, need, within
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, each, need, within
 
-count = 300 if "--control" in sys.argv else 3000
+count = 300 if CONTROL else 3000
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     a, b = net.relays
-    ada, bob = add_user(a, "ada", rate=5000, burst=5000), add_user(b, "bob")
-    room, irc = shared_room(ada, bob), Irc(b.irc, bob.token)
+    ada, bob = User(a, "ada", rate=5000, burst=5000, pace=PATIENT), User(b, "bob", pace=PATIENT)
+    room, irc = shared_room(ada, bob), IrcReader(bob)
     need(within(10, lambda: any(it.verb == "JOIN" for it in irc.lines)), "set-up: Bob is not in the room")
     for turn in range(4):
         start = len(irc.lines)
         os.kill(b.pid, signal.SIGSTOP)
         try:
-            each(lambda n: chat(ada, "send", room=room, text=f"{n} ".ljust(200, "x")), range(count))
+            each(lambda n: ada.do("send", room=room, text=f"{n} ".ljust(200, "x")), range(count))
         finally:
             os.kill(b.pid, signal.SIGCONT)
         deadline = time.monotonic() + 60

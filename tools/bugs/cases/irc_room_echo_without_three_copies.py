@@ -9,16 +9,17 @@ so `tell_of_posts` shows the refused one as any other. With --control the same i
 import sys
 import time
 
-from clients_net import Irc, shared_room
-from harness import cluster, need
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 4 --stores 3") as net:
     relay = net.relays[0]
-    ada = add_user(relay, "ada")
+    ada = User(relay, "ada", pace=PATIENT)
     room = shared_room(ada)
-    target = "#garden" if "--control" in sys.argv else f"&garden-{room[:8]}"
-    irc = Irc(relay.irc, ada.token)
+    target = "#garden" if CONTROL else f"&garden-{room[:8]}"
+    irc = IrcReader(ada)
     irc.ask("JOIN #garden")
     need([line.verb for line in irc.ask(f"PRIVMSG {target} :calm")] == ["PRIVMSG"], "set-up: no echo in calm times")
     time.sleep(2)

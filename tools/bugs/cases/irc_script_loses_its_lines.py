@@ -7,13 +7,16 @@ It does so five times each for a channel, a room and a nick. With `--control` it
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, walk
-from talk import Irc, add_user, dial
+from ..drivers.api import dial
+from ..drivers.cluster import cluster
+from ..drivers.history import whole
+from ..drivers.irc import Irc
+from ..drivers.people import UNLIMITED, Person, User
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    user = add_user(net.nodes[0], "cron")
-    cron, bob = Person(net.nodes[0], token=user.token), Person(net.nodes[0], "bob")
+    user = User(net.nodes[0], "cron")
+    cron, bob = Person(net.nodes[0], token=user.token), Person(net.nodes[0], "bob", rate=UNLIMITED)
     room, direct = cron.do("create", name="Alerts")["room"], cron.do("direct", who=bob.id)["room"]
     bob.accept(direct)
     irc = Irc(user)
@@ -35,7 +38,11 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
                     pass
             time.sleep(0.3)
     time.sleep(6)
-    stored = {"channel": len(walk(net.nodes, "alerts")), "room": len(cron.texts(room)), "nick": len(bob.texts(direct))}
+    stored = {
+        "channel": len(whole(net.nodes, "alerts")),
+        "room": len(cron.all_texts(room)),
+        "nick": len(bob.all_texts(direct)),
+    }
 lost = 45 - sum(stored.values())
 print(f"{lost} of 45 lines were lost; of 15 each, these were stored: {stored}")
 sys.exit(lost > 0)

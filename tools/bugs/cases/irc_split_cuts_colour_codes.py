@@ -7,12 +7,13 @@ import re
 import sys
 import time
 
-from chat_rooms import CONTROL
-from harness import cluster, need
-from talk import Irc, add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import Irc
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    irc, garbled = Irc(add_user(net.nodes[0], "ada")), 0
+    irc, garbled = Irc(User(net.nodes[0], "ada")), 0
     irc.ask("JOIN #builds")
     for shift in range(12):
         bar = "=" * shift + "".join(f"\x03{3 + n % 2:02},01#" + " " * CONTROL for n in range(120))

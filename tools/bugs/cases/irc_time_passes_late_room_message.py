@@ -11,44 +11,46 @@ import json
 import sys
 import time
 
-from clients_net import Irc, chat, shared_room
-from harness import cluster, need, within
-from suspects_drivers import Clock, restart
-from talk import add_user
+from ..drivers.clocks import Clock
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader, Line
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, need, within
 
-is_fast = "--fast" in sys.argv and "--control" not in sys.argv
+is_fast = "--fast" in sys.argv and not CONTROL
 with cluster(f"--nodes {5 + is_fast} --stores 3 --set ledger.allowances=false") as net:
     a, b, *_ = net.relays
     if is_fast:
         clock = Clock(net.folder)
         clock.set(60)
-        restart(net.relays[-1], clock.env)
-    ada, cy, bob = add_user(a, "ada"), add_user(net.relays[-1], "cy"), add_user(b, "bob")
-    room, irc = shared_room(ada, cy, bob), Irc(b.irc, bob.token)
-    posts, message = (
-        lambda lines: [it for it in lines if it.verb == "PRIVMSG"],
-        {"room": room, "text": "@bob urgent", "key": "k"},
-    )
+        net.relays[-1].restart(clock.env)
+    ada, cy, bob = User(a, "ada", pace=PATIENT), User(net.relays[-1], "cy", pace=PATIENT), User(b, "bob", pace=PATIENT)
+    room, irc = shared_room(ada, cy, bob), IrcReader(bob)
+    message = {"room": room, "text": "@bob urgent", "key": "k"}
+
+    def posts(lines: list[Line]) -> list[Line]:
+        return [it for it in lines if it.verb == "PRIVMSG"]
+
     net.control("partition", a)
     time.sleep(1)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         need(ada.call("POST", "/v1/chat/send", json.dumps(message))[0] == 503, "set-up: the first try did not fail")
-    spam = chat(cy, "send", room=room, text="spam")["id"]
+    spam = cy.do("send", room=room, text="spam")["id"]
     need(within(10, lambda: posts(irc.lines)), "set-up: no line came")
     [last] = posts(irc.lines)
     irc.close()
     net.control("heal")
-    chat(ada, "send", **message)
-    need(within(20, lambda: len(chat(bob, "messages", room=room)["messages"]) == 2), "set-up: the message did not come")
+    ada.do("send", **message)
+    need(within(20, lambda: len(bob.do("messages", room=room)["messages"]) == 2), "set-up: the message did not come")
     place = f"{last.params[0]} timestamp={last.tags['time']}"
     if "--mark" in sys.argv:
-        Irc(b.irc, bob.token).ask(f"MARKREAD {place}")
-        unread = chat(bob, "me")["rooms"][0]["unread"]
+        IrcReader(bob).ask(f"MARKREAD {place}")
+        unread = bob.do("me")["rooms"][0]["unread"]
         print(f"{unread} unread, of 1 that Bob was never shown")
         sys.exit(unread != 1)
-    chat(cy, "delete", room=room, message=spam)
+    cy.do("delete", room=room, message=spam)
     got = {
-        way: [it.text for it in posts(Irc(b.irc, bob.token).ask(f"CHATHISTORY {way} {place} 50"))]
+        way: [it.text for it in posts(IrcReader(bob).ask(f"CHATHISTORY {way} {place} 50"))]
         for way in ("AFTER", "LATEST")
     }
     print(f"Bob missed one message; history gave {got}")

@@ -8,23 +8,25 @@ about one stream in 2 s. --control has no jitter."""
 import sys
 import time
 
-from core_net import network, ready
-from harness import each, fill, need, within
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, each, need, within
 
 TOPICS = [f"t{n}" for n in range(300)]
 
-with network(("impairment", 'blocked = "blocked"'), ("impairment", 'rtt = "40ms"')) as net:
+with Network(("impairment", 'blocked = "blocked"'), ("impairment", 'rtt = "40ms"'), bootstraps=3) as net:
     stores = net.grow(*["20GB"] * 5)
-    relay = net.add(None)
-    if "--control" not in sys.argv:
+    relay = net.add()
+    if not CONTROL:
         # Each end adds half.
-        relay.set("impairment", 'jitter = "600ms"')
+        relay.configure("impairment", 'jitter = "600ms"')
     relay.start()
     ready(relay)
     streams = each(relay.listen, TOPICS, threads=8)
     fill(stores, TOPICS, len(TOPICS))
     need(within(20, lambda: all(streams)), "set-up: the streams are not live")
-    blocked = relay.folder / "blocked"
+    blocked = relay.home / "blocked"
     blocked.write_text("".join(f"{it.address}\n" for it in stores))
     time.sleep(5)
     fill(stores, TOPICS, len(TOPICS))

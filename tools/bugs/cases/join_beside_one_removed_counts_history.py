@@ -6,22 +6,23 @@ The cut ends, and Cy joins by a link through that node. All 20 are unread. --con
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, cut, finish, heal, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    *_, here, there = start(net, 3, 2)
+with Network() as net:
+    *_, here, there = net.start(3, 2)
     ada, dee, bob, cy = Person(there, "ada"), Person(there, "dee"), Person(here, "bob"), Person(here, "cy")
     room = ada.room("Garden", bob, dee)
     time.sleep(2)
-    cut(net, [here])
+    net.cut([here])
     time.sleep(2)
     ada.do("remove", room=room, who=(dee if CONTROL else bob).id)
     for number in range(20):
         ada.do("send", room=room, text=f"@cy {number}")
     link = ada.do("link", room=room)["link"]
     time.sleep(2)
-    heal(net)
+    net.heal()
     cy.do("join", link=link)
     time.sleep(3)
     [mine] = cy.do("me")["rooms"]

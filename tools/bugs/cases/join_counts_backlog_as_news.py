@@ -8,32 +8,23 @@ He was removed from the private room, so his node could not read it, and he come
 --control: nobody is removed, and the node stays up.
 """
 
-import json
 import sys
-import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need, within
+from ..drivers.webhooks import collect_texts
 
-RESTART, hooks = "--restart" in sys.argv, []
-
-
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        hooks.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"].get("text"))
-        self.send_response_only(204)
-        self.end_headers()
+RESTART = "--restart" in sys.argv
 
 
-server = HTTPServer(("127.0.0.1", 0), Receiver)
-threading.Thread(target=server.serve_forever, daemon=True).start()
+hook, hooks = collect_texts()
 
 with cluster('--nodes 5 --stores 3 --set api.notifications.allowed_networks=["127.0.0.1/32"]') as net:
     here, there = net.relays
-    ada, bob, cy = Person(here, "ada", rate=100_000), Person(there, "bob"), Person(there, "cy")
-    bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
+    ada, bob, cy = Bot(here, "ada", rate=100_000), Bot(there, "bob"), Bot(there, "cy")
+    bob.do("add_webhook", url=hook)
     room = ada.do("create", name="Garden", kind="private")["room"]
     first = cy if CONTROL or RESTART or "--other" in sys.argv else bob
     first.do("join", link=ada.do("link", room=room)["link"])

@@ -5,46 +5,35 @@ His mark must start at the join, and history must not notify.
 --second has another user of his node in the room already.
 --control leaves both right."""
 
-import json
 import sys
-import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from harness import cluster
-from suspects_drivers import CONTROL, Clock, Person, restart
+from ..drivers.clocks import Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL
+from ..drivers.webhooks import collect_texts
 
-SENDER, hooks = "--sender" in sys.argv, []
-
-
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        hooks.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"]["text"])
-        self.send_response(204)
-        self.end_headers()
-
-    def log_message(self, *_):
-        pass
+SENDER = "--sender" in sys.argv
 
 
-server = HTTPServer(("127.0.0.1", 0), Receiver)
-threading.Thread(target=server.serve_forever, daemon=True).start()
+hook, hooks = collect_texts()
 
 with cluster('--nodes 5 --stores 3 --set api.notifications.allowed_networks=["127.0.0.1/32"]') as net:
     first, second = net.relays
     clock = Clock(net.folder)
     clock.set(0 if CONTROL else 120 if SENDER else -120)
-    restart(first if SENDER else second, clock.env)
-    ada, bob = Person(first, "ada"), Person(second, "bob")
-    bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
+    (first if SENDER else second).restart(clock.env)
+    ada, bob = Person(first, "ada", pace=BRISK, rate=UNLIMITED), Person(second, "bob", pace=BRISK, rate=UNLIMITED)
+    bob.do("add_webhook", url=hook)
     room = ada.do("create", name="garden", kind="public")["room"]
     if "--second" in sys.argv:
-        Person(second, "cy").do("join", link=ada.do("link", room=room)["link"])
+        Person(second, "cy", pace=BRISK, rate=UNLIMITED).do("join", link=ada.do("link", room=room)["link"])
     for number in range(10):
         ada.do("send", room=room, text=f"@bob old {number}")
     time.sleep(10)
     bob.do("join", link=ada.do("link", room=room)["link"])
-    bob.texts(room)
+    bob.texts(room, limit=500)
     time.sleep(5)
     unread = bob.do("me")["rooms"][0]["unread"]
     print(f"of 10 messages from before the join, {unread} are unread and {len(hooks)} have notified")

@@ -11,12 +11,14 @@ import shutil
 import time
 from contextlib import suppress
 
-from core_net import network
-from harness import each, fill, need
-from losses_net import CONTROL, TOPICS, copy, demand_no_hole
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, demand_no_hole
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.steps import CONTROL, each, need
 
 
-def kill_as_it_starts(store):
+def kill_as_it_starts(store: Node) -> None:
     (note,) = (it for it in store.notes if "-runs-" not in it.name)
     old, deadline = note.read_bytes(), time.monotonic() + 30
     store.start()
@@ -29,17 +31,17 @@ def kill_as_it_starts(store):
     store.child.wait()
 
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 48)
     time.sleep(2)
     for store in stores:
-        copy(store.data / "log", store.folder / "backup")
+        copy(store.data / "log", store.home / "backup")
     acked |= fill(stores, TOPICS, 48)
     each(lambda store: store.stop(), stores)
     for store in stores:
         shutil.rmtree(store.data / "log")
-        copy(store.folder / "backup", store.data / "log")
+        copy(store.home / "backup", store.data / "log")
         if not CONTROL:
             kill_as_it_starts(store)
     for store in stores:

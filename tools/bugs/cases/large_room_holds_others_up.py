@@ -10,34 +10,38 @@ import sys
 import threading
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need, within
 
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     here, there = net.relays
-    ada, eve = Person(here, "ada"), Person(here, "eve", rate=100_000)
-    bob, cy = Person(there, "bob"), Person(there, "cy")
+    ada, eve = Bot(here, "ada"), Bot(here, "eve", rate=100_000)
+    bob, cy = Bot(there, "bob"), Bot(there, "cy")
     room = ada.do("create", name="Garden", kind="private")["room"]
     link = ada.do("link", room=room)["link"]
     for it in (eve, bob):
         it.do("join", link=link)
     bob.texts(room)
     there.kill()
-    words = lambda n: " ".join(f"w{n * it % 50_021}" for it in range(1, 31))
+
+    def words(n: int) -> str:
+        return " ".join(f"w{n * it % 50_021}" for it in range(1, 31))
+
     each(lambda n: eve.do("send", room=room, text=words(n)), range(100 if CONTROL else 100_000))
     ada.do("send", room=room, text="end")
     there.start()
     cy.do("me")
-    waits = []
+    waits: list[float] = []
 
-    def probe():
+    def probe() -> None:
         while True:
             began = time.monotonic()
             cy.ask("me")
             waits.append(time.monotonic() - began)
             time.sleep(0.05)
 
-    def slowest():
+    def slowest() -> float:
         time.sleep(1)
         cy.do("me")
         time.sleep(1)
@@ -45,7 +49,10 @@ with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
         return round(worst, 1)
 
     threading.Thread(target=probe, daemon=True).start()
-    last = lambda: [it["text"] for it in bob.ask("messages", room=room, limit=2)[1].get("messages", [])]
+
+    def last() -> list[str]:
+        return [it["text"] for it in bob.ask("messages", room=room, limit=2)[1].get("messages", [])]
+
     need(within(180, lambda: "end" in last()), "set-up: the backlog did not come")
     held = {"backlog": slowest()}
     began = time.monotonic()

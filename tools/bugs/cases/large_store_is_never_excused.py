@@ -10,23 +10,25 @@ store, and refuse pages and publishes, until it is back or an operator gives it 
 
 import sys
 import time
+from collections.abc import Sequence
+from typing import Any
 
-from core_net import network
-from harness import each, need, within
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.steps import CONTROL, each, need, within
 
-CONTROL = "--control" in sys.argv
 TOPICS = [f"topic{n}" for n in range(200)]
 
 
-def replica(node):
+def replica(node: Node) -> Any:
     return (node.status().get("store") or {}).get("replica", {})
 
 
-def spans(nodes):
+def spans(nodes: Sequence[Node]) -> list[int]:
     return [replica(node).get("spans", 0) for node in nodes]
 
 
-with network() as net:
+with Network(bootstraps=3) as net:
     small = net.grow(*["20GB"] * 6)
     large = net.grow(*["1000GB"] * 5, serials=8 if CONTROL else 32)
     (relay,) = net.grow(None)
@@ -59,11 +61,10 @@ with network() as net:
     within(20, lambda: all(it.ready() for it in rest))
     unready = [it for it in rest if not it.ready()]
     for store in unready[:1]:
-        print(store.health())
+        print(store.health()[1])
     pages = sum(it[0] != 200 for it in each(lambda topic: relay.page(topic), TOPICS, 200))
     publishes = sum(it[0] != 201 for it in each(lambda topic: relay.publish(topic, "again"), TOPICS, 200))
     print(
-        f"20 s after the power cut, {len(unready)} of {len(rest)} stores are not ready; of {len(TOPICS)} topics, "
-        f"{pages} refuse pages and {publishes} publishes"
+        f"20 s after the power cut, {len(unready)} of {len(rest)} stores are not ready; of {len(TOPICS)} topics, {pages} refuse pages and {publishes} publishes"
     )
     sys.exit(1 if unready or pages or publishes else 0)

@@ -8,19 +8,16 @@ A sender's slow clock does the same.
 --control: Bob joins before her first tries.
 """
 
-import sys
 import time
-from pathlib import Path
 
-from founded import network, ready
-from harness import each, need, within
-from record_rooms import Person, cut, heal, start, stop
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import LEISURELY, Person
+from ..drivers.steps import CONTROL, each, need, within
 
-CONTROL = "--control" in sys.argv
-
-with network() as net:
-    *stores, near, far = start(net, 4, 2)
-    ada, bob = Person(near, "ada"), Person(far, "bob")
+with Network() as net:
+    *stores, near, far = net.start(4, 2, irc=False)
+    ada, bob = Person(near, "ada", pace=LEISURELY), Person(far, "bob", pace=LEISURELY)
     room = ada.do("create", name="garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     ada.do("send", room=room, text="hello")
@@ -28,23 +25,23 @@ with network() as net:
         bob.do("join", link=link)
         bob.do("mark_read", room=room)
 
-    cut(net, [near])
+    net.cut([near])
     time.sleep(0.3)
     texts = [f"@bob question {n}" for n in range(5)]
-    tries = each(lambda text: ada.call("send", room=room, text=text, key=text)[0], texts)
+    tries = each(lambda text: ada.ask("send", room=room, text=text, key=text)[0], texts)
     need(set(tries) == {503}, f"set-up: sends behind the partition got {tries}")
     if not CONTROL:
         bob.do("join", link=link)
         bob.do("messages", room=room)
         bob.do("mark_read", room=room)
-    heal(net)
+    net.heal()
     for text in texts:
         ada.do("send", room=room, text=text, key=text)
     need(within(20, lambda: bob.counts(room)["unread"] == 5), "set-up: they were not unread")
     time.sleep(65)
 
-    stop(far)
-    for path in Path(far.data).glob("rooms.db*"):
+    far.stop()
+    for path in far.data.glob("rooms.db*"):
         path.unlink()
     far.start()
     ready(far)

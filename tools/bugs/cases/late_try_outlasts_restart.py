@@ -5,17 +5,21 @@
 
 import json
 
-from founded import network, ready
-from harness import need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    *_, home = start(net, 3, 1)
+with Network() as net:
+    *_, home = net.start(3, 1)
     ada = Person(home, "ada")
     room = ada.room("Garden")
     message = ada.do("send", room=room, text="meet at 3")["id"]
     edit = json.dumps({"room": room, "message": message, "text": "meet at 5"})
-    attempt = lambda number: ada.call("POST", "/v1/chat/edit", edit, {"Ledgerpost-Try": f"{1:016x}/{number}"})[0]
+
+    def attempt(number: int) -> int:
+        return ada.call("POST", "/v1/chat/edit", edit, {"Ledgerpost-Try": f"{1:016x}/{number}"})[0]
+
     need(attempt(2) == 200, "set-up: the retry failed")
     ada.do("edit", room=room, message=message, text="meet at 7")
     if not CONTROL:

@@ -13,7 +13,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import binary, cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, need, within
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -46,8 +49,6 @@ static int synced(long call, int file) { while (!access(getenv("HANG"), F_OK)) u
 int fsync(int file) { return synced(SYS_fsync, file); }
 int fdatasync(int file) { return synced(SYS_fdatasync, file); }
 """
-web = Path.cwd() / "web"
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
 with cluster("--nodes 5 --stores 3") as net, tempfile.TemporaryDirectory() as scratch:
     a, b = net.relays
     library, hang, store = Path(scratch) / "disk.so", Path(scratch) / "hang", net.stores[2]
@@ -60,14 +61,12 @@ with cluster("--nodes 5 --stores 3") as net, tempfile.TemporaryDirectory() as sc
     time.sleep(3)
     heard = b.listen("t")
     time.sleep(6)
-    (program := Path(scratch) / "send.mjs").write_text(PROGRAM)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         hang.touch()
     done = subprocess.run(
-        ["node", "--experimental-websocket", "--no-warnings", "--import", "tsx", program, web / "src/client/index.ts"]
-        + [hang, binary(), net.folder, a.name],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": a.api, "LEDGERPOST_TOKEN": a.token},
+        typescript_program(scratch, PROGRAM, hang, BINARY, net.folder, a.name),
+        cwd=WEB,
+        env=client_env(a.api, a.token),
         timeout=90,
     )
     need(done.returncode == 0 and within(20, lambda: len(heard) >= 5), "set-up: a publish failed for good")

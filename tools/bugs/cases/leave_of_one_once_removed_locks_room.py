@@ -7,11 +7,12 @@ writes in the room. No fault. With --control Bob's first absence was a leave too
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    a, b, c = start(net, 3)
+with Network() as net:
+    a, b, c = net.start(3)
     ada, bob, cy, dan, fay = map(Person, (a, b, b, c, c), ("ada", "bob", "cy", "dan", "fay"))
     room = ada.room("Garden", bob, cy)
     if CONTROL:

@@ -8,16 +8,19 @@ With --control Bob's first absence was a leave too.
 
 import time
 
-from founded import network
-from harness import need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    a, b, c = start(net, 3)
+with Network() as net:
+    a, b, c = net.start(3)
     ada, eve, bob, cy, dan, moved = map(Person, (a, a, b, b, b, c), ("ada", "eve", "bob", "cy", "dan", "dan"))
     room = ada.room("Garden", bob, cy, eve)
     sent = {eve.do("send", room=room, text=f"minutes, part {n}")["id"] for n in range(10)}
-    lacks = lambda reader: len(sent - {it["id"] for it in reader.messages(room)})
+
+    def lacks(reader: Person) -> int:
+        return len(sent - {it["id"] for it in reader.messages(room)})
+
     if CONTROL:
         bob.do("leave", room=room)
     else:

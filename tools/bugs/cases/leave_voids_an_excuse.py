@@ -11,23 +11,28 @@ passed to the new groups, so some wait for the dead store until an operator give
 import sys
 import time
 
-from core_net import network
-from harness import each, fill, need, within
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.steps import CONTROL, each, need, within
 
 TOPICS = [f"t{n}" for n in range(200)]
 
-with network() as net:
+with Network(bootstraps=3) as net:
     *stores, relay = net.grow(*["20GB"] * 6, None)
     *staying, leaver, dead = stores
     time.sleep(4)
     fill([relay], TOPICS, len(TOPICS))
     dead.crash()
-    excuses = lambda store: dead.id in store.status()["store"]["replica"]["excused"]
+
+    def excuses(store: Node) -> bool:
+        return dead.id in store.status()["store"]["replica"]["excused"]
+
     need(within(40, lambda: all(map(excuses, [*staying, leaver]))), "set-up: the dead store was not excused")
     time.sleep(5)
 
-    def leave():
-        if "--control" not in sys.argv:
+    def leave() -> None:
+        if not CONTROL:
             need(leaver.call("POST", "/v1/leave")[0] == 202, "set-up: the leave was refused")
 
     if "--after" in sys.argv:
@@ -45,7 +50,7 @@ with network() as net:
         store.start()
     within(45, lambda: all(it.ready() for it in staying))
     unready = [it for it in staying if not it.ready()]
-    print(*(it.health() for it in unready[:1]))
+    print(*(it.health()[1] for it in unready[:1]))
     time.sleep(3)
     pages = sum(it[0] != 200 for it in each(relay.page, TOPICS, 200))
     publishes = sum(it[0] != 201 for it in each(lambda topic: relay.publish(topic, "again"), TOPICS, 200))

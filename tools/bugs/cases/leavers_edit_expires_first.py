@@ -9,9 +9,10 @@ import time
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
-from harness import cluster
-from leads_net import finish
-from suspects_drivers import CONTROL, DAY, Clock, Person
+from ..drivers.clocks import DAY, Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, finish
 
 RETENTION = 15
 
@@ -22,7 +23,11 @@ with TemporaryDirectory() as folder:
         cluster(f'--nodes 5 --stores 3 --set store.retention="{RETENTION}s"') as net,
     ):
         first, second = net.relays
-        ada, bob, cy = Person(first, "ada"), Person(first, "bob"), Person(second, "cy")
+        ada, bob, cy = (
+            Person(first, "ada", pace=BRISK, rate=UNLIMITED),
+            Person(first, "bob", pace=BRISK, rate=UNLIMITED),
+            Person(second, "cy", pace=BRISK, rate=UNLIMITED),
+        )
         room = bob.do("create", name="garden", kind="public")["room"]
         link = bob.do("link", room=room)["link"]
         ada.do("join", link=link)

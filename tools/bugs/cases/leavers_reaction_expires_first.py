@@ -4,27 +4,31 @@ The retention is 30 s. --control: she stays.
 """
 
 import time
+from typing import Any
 
-from chat_rooms import CONTROL, Person, restart
-from harness import cluster, need, within
-from leads_net import finish
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, finish, need, within
 
 with cluster("--nodes 6 --stores 3 --set store.retention=30s") as net:
-    ada, bob, cy = (Person(node, name) for node, name in zip(net.relays, ("ada", "bob", "cy")))
+    ada, bob, cy = (Person(node, name, rate=UNLIMITED) for node, name in zip(net.relays, ("ada", "bob", "cy")))
     room = bob.do("create", name="Garden", kind="public")["room"]
     link = bob.do("link", room=room)["link"]
     ada.do("join", link=link)
-    send = lambda: bob.do("send", room=room, text="vote here", key="k")["id"]
+
+    def send() -> Any:
+        return bob.do("send", room=room, text="vote here", key="k")["id"]
+
     message, began = send(), time.monotonic()
     ada.do("react", room=room, message=message, emoji="👍")
     if not CONTROL:
         ada.do("leave", room=room)
-    restart(bob.node)
-    need(within(10, lambda: bob.history(room)[0]["reactions"]), "set-up: the reaction does not show")
+    bob.node.restart()
+    need(within(10, lambda: bob.messages(room)[0]["reactions"]), "set-up: the reaction does not show")
     time.sleep(max(0, began + 22 - time.monotonic()))
     send()
     time.sleep(20)
     cy.do("join", link=link)
-    shown = cy.history(room)
+    shown = cy.messages(room)
     need(len(shown) == 1, "set-up: the message has expired")
     finish(shown[0]["reactions"], f"a newcomer is shown the message with {len(shown[0]['reactions'])} reactions")

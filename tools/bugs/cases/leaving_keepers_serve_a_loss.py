@@ -11,19 +11,21 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from core_net import network
-from harness import binary, fill, missing
-from losses_net import CONTROL, cut_segment, start_refusing
+from ..drivers.history import fill, missing
+from ..drivers.losses import cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL
 
 TOPICS = [f"t{it}" for it in range(7)]
 
 
-def read(turn):
+def read(turn: int) -> int | None:
     topic = TOPICS[turn % len(TOPICS)]
     return missing([net.nodes[turn % len(net.nodes)]], {key: it for key, it in acked.items() if it[0] == topic})
 
 
-with network() as net:
+with Network(bootstraps=3) as net:
     losers = net.grow(*["1GB"] * 3)
     acked = fill(losers, TOPICS, 98)
     time.sleep(3)
@@ -35,7 +37,7 @@ with network() as net:
     start_refusing([net.add("1GB") for _ in range(3)])
     time.sleep(30)
     for store in [] if CONTROL else losers:
-        subprocess.Popen([binary(), "leave", "--config", store.config], stdout=subprocess.DEVNULL)
+        subprocess.Popen([BINARY, "leave", "--config", store.config], stdout=subprocess.DEVNULL)
     with ThreadPoolExecutor(200) as pool:
         reads = []
         for turn in range(300):

@@ -1,11 +1,12 @@
 """The command line says "removed" of a private room that its user has left on another node of hers."""
 
-from founded import network
-from harness import ledgerpost, need, within
-from leads_net import Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import finish, need, within
 
-with network() as net:
-    first, second, _ = start(net, 3)
+with Network() as net:
+    first, second, _ = net.start(3)
     ada, bob, moved = Person(first, "ada"), Person(first, "admin", first.token), Person(second, "bob")
     room = ada.room("Garden", bob)
     moved.do("import", account=bob.do("export")["account"], keep=True)

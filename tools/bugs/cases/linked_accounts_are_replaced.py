@@ -3,16 +3,16 @@
 It is a symbolic link to another volume, such as an encrypted one, and the node starts once before that is mounted.
 With --control the volume is there at each start."""
 
-import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
-    home = node(net, "home")
-    need(within(30, home.ready), "the node did not start")
+with OperatedNetwork() as net:
+    net.stores()
+    home = net.node("home")
+    assume(within(30, home.ready), "the node did not start")
     ada = User(home, "ada")
     ada.do("create", name="Garden")
     account = ada.do("me")["account"]
@@ -21,8 +21,8 @@ with network() as net:
     volume.mkdir()
     file.symlink_to(file.rename(volume / file.name))
 
-    def is_stranger(when):
-        need(within(30, home.start().ready), "the node did not come back")
+    def is_stranger(when: str) -> bool:
+        assume(within(30, home.start().ready), "the node did not come back")
         time.sleep(2)
         status, me = ada.ask("me")
         home.stop()
@@ -32,10 +32,10 @@ with network() as net:
         )
         return is_other
 
-    need(not is_stranger("linked"), "the link is not followed")
-    if "--control" not in sys.argv:
+    assume(not is_stranger("linked"), "the link is not followed")
+    if not CONTROL:
         volume.rename(away)
         is_stranger("volume away")
         away.rename(volume)
     is_lost = is_stranger("volume back")
-verdict(is_lost, f"with the volume back, the user {'is a stranger' if is_lost else 'has her account'}")
+finish(not is_lost, f"with the volume back, the user {'is a stranger' if is_lost else 'has her account'}")

@@ -9,19 +9,22 @@ the links, yet whole pages lack the messages. The stores are then stopped, the f
 import os
 import sys
 import time
+from collections.abc import Callable
+from pathlib import Path
 
-from founded import network, ready
-from harness import fill, missing, need
-from leads_net import CONTROL, finish, start
+from ..drivers.history import fill, missing
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    stores = start(
-        net, 3, size="64MB", edit=lambda text: text.replace("\n[ledger]\n", "\n[ledger]\nallowances = false\n")
+with Network() as net:
+    stores = net.start(
+        3, size="64MB", edit=lambda text: text.replace("\n[ledger]\n", "\n[ledger]\nallowances = false\n")
     )
     acked = fill(stores, [f"t{n}" for n in range(16)], 400, size=30_000)
-    moved = {}
+    moved: dict[Path, Path] = {}
 
-    def restart(change):
+    def restart(change: Callable[[], object]) -> int | None:
         for store in stores:
             store.stop()
         change()
@@ -31,7 +34,7 @@ with network() as net:
         time.sleep(15)
         return missing(stores, acked)
 
-    def link():
+    def link() -> None:
         for store in stores[:1] if "--one" in sys.argv else stores:
             (store.home / "other").mkdir()
             for file in sorted((store.data / "log").glob("*.log"))[:-1]:
@@ -39,7 +42,7 @@ with network() as net:
                 (os.link if CONTROL else os.symlink)(moved[file], file)
         need(moved, "set-up: no segment was closed")
 
-    def put_back():
+    def put_back() -> None:
         for file, target in moved.items():
             file.unlink(missing_ok=True)
             target.rename(file)

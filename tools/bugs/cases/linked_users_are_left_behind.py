@@ -8,17 +8,18 @@ backup, which has the links. Bob's account is on the volume, but Bob is not: his
 """
 
 import shutil
-import sys
 
-from operator_rooms import User, confirm, need, stores, verdict
-from ops import network, within
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    a, _, _ = stores(net)
+with OperatedNetwork() as net:
+    a, _, _ = net.stores()
     User(a, "ada").do("me")
     a.stop()
-    volume, backup, control = net.folder / "volume", net.folder / "backup", "--control" in sys.argv
-    if not control:
+    volume, backup = net.folder / "volume", net.folder / "backup"
+    if not CONTROL:
         volume.mkdir()
         for name in ("users.db", "accounts.db"):
             (a.home / name).symlink_to((a.home / name).rename(volume / name))
@@ -28,7 +29,7 @@ with network() as net:
     bob = User(a, "bob")
     account = bob.caught_up()["account"]
     a.stop()
-    if control:
+    if CONTROL:
         shutil.copytree(a.home, backup, ignore=shutil.ignore_patterns("data"))
     links = [it.name for it in a.home.iterdir() if it.is_symlink()]
 
@@ -36,6 +37,6 @@ with network() as net:
     shutil.copytree(backup, a.home, symlinks=True)
     a.start()
     confirm(a)
-    need(within(30, a.ready), "the node is not ready")
+    assume(within(30, a.ready), "the node is not ready")
     status, me = bob.ask("me")
-    verdict(me.get("account") != account, f"the links that the node left: {links}; Bob's token gets {status}")
+    finish(me.get("account") == account, f"the links that the node left: {links}; Bob's token gets {status}")

@@ -10,19 +10,23 @@ import signal
 import sqlite3
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import cluster, ledgerpost, need, within
-from talk import add_user
+from ..drivers.api import Answer, Api
+from ..drivers.cluster import cluster
+from ..drivers.people import User
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, need, within
 
 
-def chat(node, call, **fields):
+def chat(node: Api, call: str, **fields: object) -> Answer:
     return node.call("POST", f"/v1/chat/{call}", json.dumps(fields))
 
 
-def back_up(file, backup, meanwhile):
-    if "--control" in sys.argv:
+def back_up(file: Path, backup: Path, meanwhile: Callable[[], object]) -> None:
+    if CONTROL:
         return sqlite3.connect(file).backup(sqlite3.connect(backup))
     with ThreadPoolExecutor() as pool:
         made = pool.submit(ledgerpost, "backup", backup.with_name("all"), "--config", file.with_name("node.toml"))
@@ -34,8 +38,8 @@ def back_up(file, backup, meanwhile):
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    file, backup = Path(node.config).with_name("accounts.db"), net.folder / "backup.db"
-    users = [add_user(node, f"user{n}") for n in range(100)]
+    file, backup = node.config.with_name("accounts.db"), net.folder / "backup.db"
+    users = [User(node, f"user{n}") for n in range(100)]
     accounts = [chat(user, "me")[1]["account"] for user in users]
     turns = itertools.cycle(users)
     back_up(file, backup, lambda: [chat(next(turns), "create", name="Garden", kind="public") for _ in range(5)])

@@ -8,15 +8,16 @@ With --control the text has 999ms, which fits.
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 LIFE = f"18446744073709551615s {999 if CONTROL else 1000}ms"
 
 aborts = 0
 with cluster("--nodes 4 --stores 3") as net:
     [node] = net.relays
-    token = Person(node, "ada").do("add_device", name="screen", read_only=True)["token"]
+    token = Person(node, "ada", rate=UNLIMITED).do("add_device", name="screen", read_only=True)["token"]
     node.kill()
     for call, fields in (("add_device", {"name": "x"}), ("sign_up_link", {})):
         node.start()

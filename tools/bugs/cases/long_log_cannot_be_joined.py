@@ -10,18 +10,20 @@ With --control they make 2,400.
 
 import sys
 import time
-from pathlib import Path
+from typing import Any
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need, within
+from ..drivers.cluster import cluster
+from ..drivers.node import Node
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need, within
 
 with cluster("--nodes 4 --stores 3") as net:
-    ada, far = Person(net.stores[0], "ada"), net.relays[0]
+    ada, far = Bot(net.stores[0], "ada"), net.relays[0]
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
 
-    def churn(node):
-        eve = Person(node, "eve")
+    def churn(node: Node) -> Any:
+        eve = Bot(node, "eve")
         eve.do("join", link=link)
         for turn in range(800 if CONTROL else 8000):
             eve.do("rename", name=str(turn).ljust(64, "\U00020000"))
@@ -30,14 +32,17 @@ with cluster("--nodes 4 --stores 3") as net:
 
     print(f"the log has about {sum(each(churn, net.stores)) / 1e6:.0f} MB")
     far.kill()
-    config = Path(far.config)
+    config = far.config
     config.write_text(config.read_text().replace('rtt = "0s"', 'rtt = "200ms"'))
     far.start()
     need(within(30, lambda: far.ready() and far.page("x")[0] == 200), "set-up: the node did not return")
-    dee, began = Person(far, "dee"), time.monotonic()
-    need(dee.node.page("x")[0] == 200, "set-up: no page")
+    dee, began = Bot(far, "dee"), time.monotonic()
+    need(dee.page("x")[0] == 200, "set-up: no page")
     print(f"a page takes {time.monotonic() - began:.2f} s there")
-    received = lambda: far.call("GET", "/v1/status")[1]["counters"]["wire_bytes_received"]
+
+    def received() -> Any:
+        return far.call("GET", "/v1/status")[1]["counters"]["wire_bytes_received"]
+
     for tries in range(1, 7):
         began, before = time.monotonic(), received()
         status, answer = dee.ask("join", link=link)

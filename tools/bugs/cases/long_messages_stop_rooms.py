@@ -12,16 +12,18 @@ import sys
 import threading
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, need
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 4 --stores 3") as net:
-    eve, ada, bob = Person(net.relays[0], "eve"), Person(net.stores[0], "ada"), Person(net.stores[0], "bob")
+    eve, ada, bob = Bot(net.relays[0], "eve"), Bot(net.stores[0], "ada"), Bot(net.stores[0], "bob")
     room, own = (it.do("create", name="Garden", kind="public")["room"] for it in (ada, bob))
     eve.do("join", link=ada.do("link", room=room)["link"])
-    text, end, tries = "x" * 60_000 if CONTROL else "\ufdfa" * 20_000, time.monotonic() + 40, []
+    text, end = "x" * 60_000 if CONTROL else "\ufdfa" * 20_000, time.monotonic() + 40
+    tries: list[int] = []
 
-    def flood():
+    def flood() -> None:
         while time.monotonic() < end and len(tries) < 1500:
             tries.append(eve.ask("send", room=room, text=text)[0])
             time.sleep(2.5)

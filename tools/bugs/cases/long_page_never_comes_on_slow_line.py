@@ -5,15 +5,19 @@ A topic has 50 messages of 30 KB. Over a steady line of 0.5 Mbit/s, `ledgerpost 
 It needs `npm ci` in web/.
 """
 
-import os
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
-from clients_net import Proxy
-from harness import binary, cluster, each, fill, need
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.history import fill
+from ..drivers.people import User
+from ..drivers.programs import BINARY
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, each
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -21,32 +25,18 @@ const client = await Client.connect({ url: process.env.LEDGERPOST_API, token: pr
 await client.history("t").then((page) => page.messages.forEach((it) => console.log(it.id)), (error) => console.error(error.message));
 process.exit();
 """
-web, rate = Path.cwd() / "web", 250_000 if "--control" in sys.argv else 62_500
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
+rate = 250_000 if CONTROL else 62_500
 with cluster("--nodes 4 --stores 3 --set ledger.allowances=false") as net, tempfile.TemporaryDirectory() as scratch:
     [relay] = net.relays
     fill([relay], ["t"], 50, 30_000)
-    (program := Path(scratch) / "read.mjs").write_text(PROGRAM)
-    commands = {
-        "rust": [binary(), "history", "t"],
-        "typescript": [
-            "node",
-            "--experimental-websocket",
-            "--no-warnings",
-            "--import",
-            "tsx",
-            program,
-            web / "src/client/index.ts",
-        ],
+    commands: dict[str, list[str | Path]] = {
+        "rust": [BINARY, "history", "t"],
+        "typescript": typescript_program(scratch, PROGRAM),
     }
 
-    def run(name):
-        env = {
-            **os.environ,
-            "LEDGERPOST_API": Proxy(relay.api, rate).url,
-            "LEDGERPOST_TOKEN": add_user(relay, name).token,
-        }
-        done = subprocess.run(commands[name], cwd=web, env=env, capture_output=True, text=True, timeout=120)
+    def run(name: str) -> tuple[str, int, Any]:
+        env = client_env(Proxy(relay.api, rate).url, User(relay, name).token)
+        done = subprocess.run(commands[name], cwd=WEB, env=env, capture_output=True, text=True, timeout=120)
         return name, len(done.stdout.splitlines()), done.stderr.strip()[:50]
 
     results = each(run, commands)

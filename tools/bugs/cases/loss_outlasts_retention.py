@@ -10,11 +10,12 @@ import shutil
 import sys
 import time
 
-from core_net import network
-from harness import fill, within
-from losses_net import CONTROL, TOPICS, cut_segment, start_refusing
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, within
 
-with network(("store", 'retention = "60s"')) as net:
+with Network(("store", 'retention = "60s"'), bootstraps=3) as net:
     first, *others = stores = net.grow(*["1GB"] * 3)
     fill(stores, TOPICS, 96)
     time.sleep(3)

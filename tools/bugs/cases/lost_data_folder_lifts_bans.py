@@ -7,12 +7,14 @@ It starts with an empty data folder, and its operator confirms the users. --cont
 import shutil
 import time
 
-from founded import network, ready
-from harness import ledgerpost, need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    home = start(net, 3, 1, edit=lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "20s"\n'))[-1]
+with Network() as net:
+    home = net.start(3, 1, edit=lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "20s"\n'))[-1]
     ada, bob, cy = (Person(home, name) for name in ("ada", "bob", "cy"))
     rooms = [ada.room("Garden", bob, cy, kind=kind) for kind in ("public", "private")]
     for room in rooms:
@@ -27,7 +29,7 @@ with network() as net:
     ready(home)
     need(ledgerpost("user", "confirm", "--config", home.config).returncode == 0, "set-up: no confirmation")
 
-    def state(room):
+    def state(room: str) -> tuple[str | None, list[int]]:
         roles = {it["account"]: it["role"] for it in ada.insist("members", room=room)[1].get("members", [])}
         return roles.get(bob.id), [it.insist("send", room=room, text="hello")[0] for it in (bob, cy)]
 

@@ -5,17 +5,18 @@
 
 import json
 
-from clients_net import Proxy
-from founded import network
-from harness import Node, need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.api import Api
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    home = start(net, 3)[0]
+with Network() as net:
+    home = net.start(3)[0]
     admin, line = Person(home, "admin", home.token), Proxy(home.api)
     fields = {"code": admin.do("sign_up_link")["code"], "name": "Grace"}
     (line.up if CONTROL else line.down).clear()
-    status, _ = Node({"api": line.url, "token": "none"}).call("POST", "/v1/chat/sign_up", json.dumps(fields), timeout=3)
+    status, _ = Api(line.url, "none").call("POST", "/v1/chat/sign_up", json.dumps(fields), timeout=3)
     need(status == 0, "set-up: the first try was answered")
     status, _ = admin.insist("sign_up", **fields)
     finish(status == 200, f"the retry of an unanswered sign-up gets {status}")

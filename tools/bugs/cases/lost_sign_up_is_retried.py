@@ -5,18 +5,20 @@ The node restarts between the two. --control: the request is lost, and not the a
 
 import json
 
-from clients_net import Proxy
-from founded import network, ready
-from harness import Node, need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.api import Answer, Api
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    *_, home = start(net, 3, 1)
+with Network() as net:
+    *_, home = net.start(3, 1)
     admin, line = Person(home, "admin", home.token), Proxy(home.api)
     body = json.dumps({"code": admin.do("sign_up_link")["code"], "name": "Grace"})
 
-    def attempt(url, header):
-        guest = Node({"api": url, "token": "none"})
+    def attempt(url: str, header: str) -> Answer:
+        guest = Api(url, "none")
         return guest.call("POST", "/v1/chat/sign_up", body, {"Ledgerpost-Try": header}, timeout=8)
 
     (line.up if CONTROL else line.down).clear()

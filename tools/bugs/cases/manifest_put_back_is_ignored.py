@@ -4,14 +4,12 @@ No message was ever lost. Health goes on saying "Put its files back", or `give-u
 With --control each store is restarted afterwards, which neither health nor the manual asks for.
 """
 
-import sys
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, within
 
-from operator_rooms import need, stores, verdict
-from ops import network, within
-
-with network() as net:
-    everyone = stores(net)
-    need(net.fill(50, topics=4) == {201: 50}, "publishes were refused")
+with OperatedNetwork() as net:
+    everyone = net.stores()
+    assume(net.fill(50, topics=4) == {201: 50}, "publishes were refused")
     for store in everyone:
         store.stop()
     moved = {
@@ -22,9 +20,9 @@ with network() as net:
     within(20, lambda: all("refusing reads" in str(it.health()) for it in everyone))
     for place, file in moved.items():
         file.rename(place)
-    for store in everyone * ("--control" in sys.argv):
+    for store in everyone * (CONTROL):
         store.stop()
         store.start()
     net.all_ready(40)
     unready = sum(not it.ready() for it in everyone)
-    verdict(unready, f"{unready} of 3 stores refuse reads with all their files back")
+    finish(not unready, f"{unready} of 3 stores refuse reads with all their files back")

@@ -5,15 +5,16 @@ Ada has 900 rooms, and her node's round trips take 400 ms. She repeats the call 
 
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from founded import network, ready
-from harness import each, need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need, within
 
 server = HTTPServer(("127.0.0.1", 0), BaseHTTPRequestHandler)
 ALLOW = '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
 
-with network() as net:
-    *_, home = start(net, 3, 1, edit=lambda text: text.replace("[ledger]\n", "[ledger]\nallowances = false\n") + ALLOW)
+with Network() as net:
+    *_, home = net.start(3, 1, edit=lambda text: text.replace("[ledger]\n", "[ledger]\nallowances = false\n") + ALLOW)
     ada = Person(home, "ada", rate=100_000)
     each(lambda _: ada.room("Garden", kind="public"), range(50 if CONTROL else 900), 8)
     for node in net.nodes:

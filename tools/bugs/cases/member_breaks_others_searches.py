@@ -9,18 +9,23 @@ With --control Eve's 400 messages are as long, and are one word each.
 import sys
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need, within
+from ..drivers.api import Json
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need, within
 
 with cluster("--nodes 4 --stores 3") as net:
-    eve, ada = Person(net.relays[0], "eve"), Person(net.stores[0], "ada")
+    eve, ada = Bot(net.relays[0], "eve"), Bot(net.stores[0], "ada")
     room, own = (ada.do("create", name="Garden", kind=kind)["room"] for kind in ("public", "private"))
     ada.do("send", room=own, text="tomato seeds")
     eve.do("join", link=ada.do("link", room=room)["link"])
     texts = ["a" * 60_000 if CONTROL else "a " * 30_000] * 400 + ["\ufdfa" * 20_000] * 1000
     each(lambda text: eve.do("send", room=room, text=text), texts, threads=4)
     eve.do("send", room=room, text="end")
-    search = lambda: ada.do("search", text='"end"')
+
+    def search() -> Json:
+        return ada.do("search", text='"end"')
+
     need(within(120, lambda: (it := search())["complete"] and it["messages"]), "set-up: the node did not catch up")
     answers = []
     for word in ("tomato", "seeds"):

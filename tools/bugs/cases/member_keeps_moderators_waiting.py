@@ -11,18 +11,19 @@ import sys
 import threading
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 4 --stores 3 --rtt-ms 100") as net:
-    ada, eve, dee = (Person(net.relays[0], it) for it in ("ada", "eve", "dee"))
+    ada, eve, dee = (Bot(net.relays[0], it) for it in ("ada", "eve", "dee"))
     room = ada.do("create", name="Garden")["room"]
     link, who = ada.do("link", room=room)["link"], eve.account
     eve.do("join", link=link)
     own, *spam = [eve.do("send", room=room, text="spam")["id"] for _ in range(4)]
     is_over = False
 
-    def flood():
+    def flood() -> None:
         while not is_over:
             eve.ask("delete", room=room, message=own)
             time.sleep(0.02)
@@ -32,7 +33,7 @@ with cluster("--nodes 4 --stores 3 --rtt-ms 100") as net:
         time.sleep(0.03)
     time.sleep(8)
     calls = [(dee, "join", {"link": link})] + [(ada, "delete", {"room": room, "message": it}) for it in spam]
-    refused, worst = 0, 0
+    refused, worst = 0, 0.0
     for person, call, fields in calls + [(ada, "remove", {"room": room, "who": who, "ban": True})] * 2:
         began = time.monotonic()
         status, answer = person.ask(call, **fields)

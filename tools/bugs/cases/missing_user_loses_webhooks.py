@@ -8,15 +8,16 @@ and rooms, as rooms.md says. But they get no more notifications, and nothing tel
 
 import time
 
-from disks_net import Receiver, allow_webhooks
-from founded import network, ready, run
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from room import enter
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import run
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
+from ..drivers.webhooks import Receiver, allow_webhooks
 
-enter()
-with network() as net:
-    *stores, relay = start(net, 3, 1, edit=allow_webhooks)
+need_own_namespaces()
+with Network() as net:
+    *stores, relay = net.start(3, 1, edit=allow_webhooks)
     ann, bob, receiver = Person(relay, "ann"), Person(stores[0], "bob"), Receiver()
     room = bob.room("Garden", ann)
     ann.do("add_webhook", url=receiver.url)

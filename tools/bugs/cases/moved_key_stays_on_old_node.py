@@ -1,11 +1,11 @@
 """After a move, an account's old node must no longer write as that person. It has 5 s to hear, as of a removal."""
 
-from founded import network
-from harness import need, within
-from leads_net import Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import finish, need, within
 
-with network() as net:
-    old, new, _ = start(net, 3)
+with Network() as net:
+    old, new, _ = net.start(3)
     left, moved = Person(old, "ada"), Person(new, "ada")
     room = left.room("Garden")
     moved.do("import", account=left.do("export")["account"])
@@ -14,5 +14,5 @@ with network() as net:
         "set-up: the room did not follow",
     )
     within(5, lambda: not left.do("me")["rooms"])
-    status, _ = left.insist("send", room=room, text="not from her")
+    status = left.insist("send", room=room, text="not from her")[0]
     finish(status != 200, f"after the move, a send as her through the old node gets {status}")

@@ -8,19 +8,18 @@ message in it, but they give a whole page without it.
 import struct
 import sys
 import time
-from pathlib import Path
 
-from founded import network
-from harness import need, within
-from suspects_drivers import CONTROL, copy, library, restart, stop
+from ..drivers.network import Network
+from ..drivers.programs import library
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
-    a, b, c, sick = net.stores(4, "--store", "1GB")
+with Network() as net:
+    a, b, c, sick = net.grow(*["1GB"] * 4)
     machine = net.folder / "machine"
     machine.write_bytes(bytes(24))
-    shim = library(net.folder / "machine.so", (Path(__file__).parents[1] / "drivers/machine.c").read_text())
+    shim = library(net.folder, "machine.c")
     time.sleep(10)
-    restart(sick, {"LD_PRELOAD": shim, "MACHINE": str(machine)})
+    sick.restart({"LD_PRELOAD": shim, "MACHINE": str(machine)})
     need(within(30, lambda: a.publish("t", "first")[0] == 201), "set-up: no publish")
     time.sleep(15)
 
@@ -28,25 +27,23 @@ with network() as net:
         file.write(struct.pack("qqq", 0, 0, 28) if "--failing" in sys.argv else struct.pack("qq", 0, not CONTROL))
     for store in (a, b):
         store.child.terminate()
-    stop(a), stop(b)
-    moved = [copy(net, a, "new-a"), copy(net, b, "new-b")]
+    a.stop()
+    b.stop()
+    moved = [net.move(a, "new-a"), net.move(b, "new-b")]
     for store in moved:
         store.start()
-    need(
-        within(90, lambda: c.publish("t", "second", **{"Idempotency-Key": "k"})[0] == 201),
-        "set-up: the moved stores took no publish",
-    )
+    need(within(90, lambda: c.publish("t", "second", key="k")[0] == 201), "set-up: the moved stores took no publish")
 
     for store in (*moved, c):
         store.child.terminate()
     for store in (*moved, c):
-        stop(store)
+        store.stop()
     sick.kill()
     for store in (a, b, sick):
         store.start()
-    pages = []
+    pages: list[list[str]] = []
 
-    def has_hole():
+    def has_hole() -> bool:
         for store in (a, b, sick):
             status, page = store.page("t")
             if status == 200 and page["complete"]:

@@ -4,32 +4,21 @@ Cy's node is down while 5,000 messages come, of which the last 10 have Bob's nam
 something while it takes the backlog in. All clocks are right. With --control Cy says nothing.
 """
 
-import json
 import sys
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need, within
+from ..drivers.webhooks import collect_texts
 
-hooks = []
-
-
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        hooks.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"].get("text"))
-        self.send_response_only(204)
-        self.end_headers()
-
-
-server = HTTPServer(("127.0.0.1", 0), Receiver)
-threading.Thread(target=server.serve_forever, daemon=True).start()
+hook, hooks = collect_texts()
 
 with cluster('--nodes 5 --stores 3 --set api.notifications.allowed_networks=["127.0.0.1/32"]') as net:
     here, there = net.relays
-    ada, bob, cy = Person(here, "ada", rate=100_000), Person(there, "bob"), Person(there, "cy")
-    bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
+    ada, bob, cy = Bot(here, "ada", rate=100_000), Bot(there, "bob"), Bot(there, "cy")
+    bob.do("add_webhook", url=hook)
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     cy.do("join", link=link)

@@ -6,26 +6,27 @@ and `listen`, and is started at once, from the same folder on the same machine. 
 --control restarts it with the address that it had.
 """
 
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.network import free_address
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, b, _, *off = stores(net, 5)
+with OperatedNetwork() as net:
+    a, b, _, *off = net.stores(5)
     time.sleep(4)
-    need(set(net.fill(100)) == {201}, "publishes were refused")
+    assume(set(net.fill(100)) == {201}, "publishes were refused")
     for it in off:
         it.stop()
         time.sleep(20)
-    need(set(net.fill(16)) == {201} and not any(net.read([a])), "not all is served before the restart")
+    assume(set(net.fill(16)) == {201} and not any(net.read([a])), "not all is served before the restart")
     b.stop()
-    if "--control" not in sys.argv:
-        b.edit(b.address, f"{net.ip}:{next(net.ports) + 1}")
+    if not CONTROL:
+        links, table, api = b.config.read_text().partition("\n[api]\n")
+        b.config.write_text(links.replace(b.address, free_address()) + table + api)
     b.start()
     within(30, b.ready)
     time.sleep(3)
     say("health:", b.health())
     taken, page = net.fill(16)[201], a.page("t0")[0]
-    verdict(taken < 16 or page != 200, f"after the restart {taken} of 16 publishes are taken, and a page gets {page}")
+    finish(taken >= 16 and page == 200, f"after the restart {taken} of 16 publishes are taken, and a page gets {page}")

@@ -5,31 +5,32 @@ Bob has a private room, and is revoked. `node.key` is lost, so the operator join
 """
 
 import shutil
-import sys
 import time
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     bob = User(relay, "bob")
     room = bob.do("create", name="Private", kind="private")["room"]
     bob.do("send", room=room, text="for the first Bob only")
-    need(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
+    assume(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
     time.sleep(3)
     relay.stop()
     shutil.rmtree(relay.data)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         for name in ("node.key", "credential.json", "node.toml"):
             (relay.home / name).unlink()
         relay = net.join("relay", "relay", None)
     relay.start()
-    need(net.all_ready(), "the relay did not come back")
+    assume(net.all_ready(), "the relay did not come back")
     time.sleep(5)
     confirm(relay)
     second = User(relay, "bob")
-    texts = second.texts(room) if second.caught_up()["rooms"] else []
-    verdict(texts, f"the second Bob reads {texts}")
+    texts = second.texts(room, limit=100) if second.caught_up()["rooms"] else []
+    finish(not texts, f"the second Bob reads {texts}")

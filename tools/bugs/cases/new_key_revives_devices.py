@@ -10,20 +10,22 @@ data folder. `user list` shows neither, so she confirms. The device then exports
 
 import json
 import shutil
-import sys
 import time
 
-from operator_rooms import User, back_up, confirm, need, node, restore, stores, verdict
-from ops import network, within
+from ..drivers.backups import back_up, confirm, restore
+from ..drivers.node import Node
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    a, _, _ = stores(net)
-    old = node(net, "old")
-    need(within(30, old.ready), "the relay is not ready")
+with OperatedNetwork() as net:
+    a = net.stores()[0]
+    old = net.node("old")
+    assume(within(30, old.ready), "the relay is not ready")
     ada, admin = User(old, "ada"), User(old, "admin", old.token)
     phone, code = ada.do("add_device", name="phone")["token"], admin.do("sign_up_link", uses=5)["code"]
 
-    def tries(at):
+    def tries(at: Node) -> tuple[int, int]:
         sign_up = at.call("POST", "/v1/chat/sign_up", json.dumps({"code": code, "name": "Eve"}))
         return User(at, "phone", phone).ask("export")[0], sign_up[0]
 
@@ -33,15 +35,15 @@ with network() as net:
     ada.do("revoke_device", name="phone")
     admin.do("close_sign_ups")
     old.stop()
-    if "--control" not in sys.argv:
+    if not CONTROL:
         restore(old, backup)
     for _ in range(2):
         confirm(old.start())
         time.sleep(3)
-        need(tries(old) == (401, 403), "they work on the old node")
+        assume(tries(old) == (401, 403), "they work on the old node")
         old.stop()
 
-    need(a.cli("revoke", "old", "--from", "founder.json").returncode == 0, "revoke failed")
+    assume(a.cli("revoke", "old", "--from", "founder.json").returncode == 0, "revoke failed")
     net.invite("new")
     new = net.join("new", "new", None)
     for name in ("users.db", "users.key", "accounts.db"):
@@ -49,4 +51,6 @@ with network() as net:
     confirm(new.start())
     time.sleep(5)
     device, link = tries(new)
-    verdict(200 in (device, link), f"the revoked device's export gets {device}, and the closed link's sign-up {link}")
+    finish(
+        200 not in (device, link), f"the revoked device's export gets {device}, and the closed link's sign-up {link}"
+    )

@@ -8,34 +8,38 @@ With --control the new release makes the link.
 """
 
 import json
-import os
 import shutil
-import sys
 
-from operator_rooms import User, confirm, need, stores, verdict
-from ops import BINARY, network, within
+from ..drivers.backups import confirm
+from ..drivers.node import Node
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.programs import BINARY, old_release
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     net.invite("old")
     old = net.join("old", "old", None)
-    if "--control" not in sys.argv:
-        old.binary = os.environ["LEDGERPOST_OLD"]
+    if not CONTROL:
+        old.program = old_release()
 
-    def sign_up(at, code):
-        ask = lambda code: at.call("POST", "/v1/chat/sign_up", json.dumps({"code": code, "name": "Eve"}))[0]
-        need(within(30, lambda: ask("none") not in (0, 503)), "sign-ups are not served")
+    def sign_up(at: Node, code: str) -> int:
+        def ask(code: str) -> int:
+            return at.call("POST", "/v1/chat/sign_up", json.dumps({"code": code, "name": "Eve"}))[0]
+
+        assume(within(30, lambda: ask("none") not in (0, 503)), "sign-ups are not served")
         return ask(code)
 
-    need(within(40, old.start().ready), "the node did not start")
+    assume(within(40, old.start().ready), "the node did not start")
     User(old, "ada")
     code = User(old, "admin", old.token).do("sign_up_link", uses=10)["code"]
     old.stop()
-    old.binary = BINARY
-    need(within(40, old.start().ready), "the upgrade failed")
+    old.program = BINARY
+    assume(within(40, old.start().ready), "the upgrade failed")
     old.stop()
     (old.home / "admin.token").unlink()
-    need(sign_up(old.start(), code) == 403, "the link did not end with its token")
+    assume(sign_up(old.start(), code) == 403, "the link did not end with its token")
     old.stop()
 
     net.invite("new")
@@ -43,6 +47,6 @@ with network() as net:
     for name in ("users.db", "users.key", "accounts.db"):
         shutil.copy2(old.home / name, new.home)
     confirm(new.start())
-    need(within(40, new.ready), "the new node did not start")
+    assume(within(40, new.ready), "the new node did not start")
     status = sign_up(new, code)
-    verdict(status == 200, f"the ended link's sign-up gets {status} on the new node")
+    finish(status != 200, f"the ended link's sign-up gets {status} on the new node")

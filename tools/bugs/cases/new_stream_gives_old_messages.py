@@ -6,8 +6,8 @@ and only then does a reader open a new stream on each. It must give no message f
 import sys
 import time
 
-from harness import cluster, each, need, within
-from suspects_drivers import CONTROL
+from ..drivers.cluster import cluster
+from ..drivers.steps import CONTROL, each, need, within
 
 TOPICS = [f"t{n}" for n in range(8)]
 
@@ -23,7 +23,10 @@ with cluster("--nodes 7 --stores 5") as net:
     for second in range(30):
         need(all(writer.publish(topic, "new")[0] == 201 for topic in TOPICS), "set-up: a publish was refused")
         time.sleep(1)
-    count = lambda text: [sum(it.get("text") == text for it in heard) for heard in streams]
+
+    def count(text: str) -> list[int]:
+        return [sum(it.get("text") == text for it in heard) for heard in streams]
+
     need(within(20, lambda: set(count("new")) == {30}), f"set-up: the streams gave {count('new')} new messages")
     print(f"new streams gave {sum(count('old'))} messages from before they began: {count('old')}")
     sys.exit(any(count("old")))

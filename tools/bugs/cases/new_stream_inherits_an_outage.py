@@ -8,21 +8,21 @@ import json
 import sys
 import time
 
-from core_net import network
-from harness import need
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need
 
-with network(("impairment", 'blocked = "blocked"')) as net:
+with Network(("impairment", 'blocked = "blocked"'), bootstraps=3) as net:
     *stores, relay, writer = net.grow(*["20GB"] * 5, None, None)
     time.sleep(3)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         relay.listen("t")
-    (relay.folder / "blocked").write_text("".join(f"{it.address}\n" for it in [*stores, writer]))
+    (relay.home / "blocked").write_text("".join(f"{it.address}\n" for it in [*stores, writer]))
     time.sleep(0.5)
     need(all(writer.publish("t", "old")[0] == 201 for _ in range(100)), "set-up: a publish was refused")
     time.sleep(30)
     for _ in range(5):
         stream = relay.open("GET", "/v1/topics/t/events", timeout=40)
-        (relay.folder / "blocked").unlink(missing_ok=True)
+        (relay.home / "blocked").unlink(missing_ok=True)
         if stream.status == 200:
             break
         time.sleep(2)

@@ -9,12 +9,17 @@ With --control her node is not cut off.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     old, new = net.relays
-    ada, bob, moved = Person(old, "ada"), Person(new, "bob"), Person(new, "ada")
+    ada, bob, moved = (
+        Person(old, "ada", rate=UNLIMITED),
+        Person(new, "bob", rate=UNLIMITED),
+        Person(new, "ada", rate=UNLIMITED),
+    )
     ada.do("rename", name="Former")
     ada.do("ignore", who=bob.id)
     ada.do("unignore", who=bob.id)

@@ -8,14 +8,15 @@ With --control it is cut off for 20 s.
 
 import sys
 import time
-from pathlib import Path
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, ledgerpost, need
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, carl, bob = Person(here, "ada", rate=100_000), Person(here, "carl"), Person(there, "bob", rate=100_000)
+    ada, carl, bob = Bot(here, "ada", rate=100_000), Bot(here, "carl"), Bot(there, "bob", rate=100_000)
     room = ada.do("create", name="Garden", kind="private")["room"]
     link = ada.do("link", room=room)["link"]
     for it in (carl, bob):
@@ -28,14 +29,15 @@ with cluster("--nodes 5 --stores 3") as net:
         if number == 10:
             ada.do("remove", room=room, who=carl.account)
         ada.do("send", room=room, text=str(number))
-    blocked = Path(there.config).with_name("blocked")
+    blocked = there.config.with_name("blocked")
     blocked.write_text("".join(f"{it.address}\n" for it in net.nodes if it is not there))
     there.start()
     time.sleep(20 if CONTROL else 65)
     need(ledgerpost("user", "confirm", "--config", there.config).returncode == 0, "set-up: no confirmation")
     need(not bob.do("messages", room=room, partial=True)["messages"], "set-up: the node was not cut off")
     blocked.unlink()
-    seen, end = [], time.monotonic() + 90
+    end = time.monotonic() + 90
+    seen: list[int] = []
     while len(seen) < 20 and time.monotonic() < end:
         news = bob.do("updates", after=cursor, wait=True)
         cursor = news["cursor"]

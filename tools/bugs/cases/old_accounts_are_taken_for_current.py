@@ -5,21 +5,22 @@ and puts the latest `users.db` back. A new Bob then reads the first one's room. 
 """
 
 import shutil
-import sys
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network, within
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     bob = User(relay, "bob")
     room = bob.do("create", name="Private", kind="private")["room"]
     bob.do("send", room=room, text="for the first Bob only")
     for name in ("users.db", "accounts.db"):
         shutil.copy(relay.home / name, net.folder)
-    need(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
+    assume(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
     relay.stop()
     shutil.copy(relay.home / "users.db", net.folder / "latest")
     shutil.rmtree(relay.data)
@@ -28,13 +29,13 @@ with network() as net:
     relay = net.join("relay", "relay", None)
     for name in ("users.db", "accounts.db"):
         shutil.copy(net.folder / name, relay.home)
-    if "--control" not in sys.argv:
-        need(within(30, relay.start().ready), "the relay did not start")
+    if not CONTROL:
+        assume(within(30, relay.start().ready), "the relay did not start")
         User(relay, "admin", relay.token).do("me")
         relay.stop()
     shutil.copy(net.folder / "latest", relay.home / "users.db")
     confirm(relay.start())
-    need(net.all_ready(), "the relay did not come back")
+    assume(net.all_ready(), "the relay did not come back")
     second = User(relay, "bob")
-    texts = second.texts(room) if second.caught_up()["rooms"] else []
-    verdict(texts, f"the second Bob reads {texts}")
+    texts = second.texts(room, limit=100) if second.caught_up()["rooms"] else []
+    finish(not texts, f"the second Bob reads {texts}")

@@ -4,28 +4,29 @@ Grace has a private room. `users.db` is lost, and later she is revoked. The oper
 and adds another Grace. With --control `users.db` is never lost."""
 
 import shutil
-import sys
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     grace = User(relay, "grace")
     room = grace.do("create", name="Hers")["room"]
     grace.do("send", room=room, text="private")
     relay.stop()
     shutil.copy(relay.home / "accounts.db", net.folder)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         (relay.home / "users.db").unlink()
     confirm(relay.start())
-    need(grace.caught_up()["rooms"], "she did not get her account back")
-    need(relay.cli("user", "revoke", "grace").returncode == 0, "she was not revoked")
+    assume(grace.caught_up()["rooms"], "she did not get her account back")
+    assume(relay.cli("user", "revoke", "grace").returncode == 0, "she was not revoked")
     relay.stop()
     shutil.copy(net.folder / "accounts.db", relay.home)
     confirm(relay.start())
     namesake = User(relay, "grace")
-    read = namesake.texts(room) if namesake.caught_up()["rooms"] else []
-    verdict(read, f"the namesake reads {read}")
+    read = namesake.texts(room, limit=100) if namesake.caught_up()["rooms"] else []
+    finish(not read, f"the namesake reads {read}")

@@ -9,26 +9,27 @@ Grace has a room, and the operator makes a backup. Then one of these happens, an
 With --control the backup is made after that."""
 
 import shutil
-import sys
+from collections.abc import Callable
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network, say
+from ..drivers.backups import confirm
+from ..drivers.node import Node
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say
 
-control = "--control" in sys.argv
 
-
-def stopped(relay, work, *args):
+def stopped(relay: Node, work: Callable[..., object], *args: object) -> None:
     relay.stop()
     work(*args)
     confirm(relay.start())
 
 
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     strangers = []
     for case in ("lost", "leaked", "both"):
-        relay = node(net, case)
-        need(net.all_ready(), "the relay is not ready")
+        relay = net.node(case)
+        assume(net.all_ready(), "the relay is not ready")
         file, backup = relay.home / "accounts.db", net.folder / f"{case}.db"
         grace = User(relay, "grace")
         grace.do("create", name="Hers")
@@ -42,12 +43,12 @@ with network() as net:
             stopped(relay, (relay.home / "users.db").unlink)
             if case == "both":
                 stopped(relay, file.unlink)
-        need(grace.caught_up()["account"] == account, "she did not get her account back")
-        if control:
+        assume(grace.caught_up()["account"] == account, "she did not get her account back")
+        if CONTROL:
             grace.caught_up()
             stopped(relay, shutil.copy, file, backup)
         stopped(relay, shutil.copy, backup, file)
         me = grace.caught_up()
         say(f"{case}: same account: {me['account'] == account}, rooms: {len(me['rooms'])}, health: {relay.health()}")
         strangers += [case] * (me["account"] != account)
-    verdict(strangers, f"a stranger though the file has her account: {strangers}")
+    finish(not strangers, f"a stranger though the file has her account: {strangers}")

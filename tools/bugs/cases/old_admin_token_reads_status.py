@@ -7,21 +7,22 @@ import secrets
 import shutil
 import signal
 
-from founded import network, ready, status
-from harness import Node, need, within
-from leads_net import CONTROL, finish, start
+from ..drivers.api import Api
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    *stores, relay = start(net, 3, 1)
+with Network() as net:
+    *stores, relay = net.start(3, 1)
     backup = shutil.copytree(relay.home, net.folder / "backup", ignore=shutil.ignore_patterns("data"))
-    admin = Node({"api": relay.api, "token": secrets.token_hex(24)})
+    admin = Api(relay.api, secrets.token_hex(24))
     (relay.home / "admin.token").write_text(admin.token)
     relay.child.send_signal(signal.SIGHUP)
     need(within(30, lambda: relay.call("GET", "/v1/peers")[0] == 401), "set-up: the token was not replaced")
-    need(within(30, lambda: not status(admin)["revocations_owed"]), "set-up: the revocation was not published")
+    need(within(30, lambda: not admin.status()["revocations_owed"]), "set-up: the revocation was not published")
     for node in [relay] if CONTROL else net.nodes:
         node.stop()
-    relay.home, relay.config = backup, str(backup / "node.toml")
+    relay.home, relay.config = backup, backup / "node.toml"
     relay.start()
     need(within(30, lambda: relay.call("GET", "/v1/health")[0]), "set-up: the restored node did not start")
     if CONTROL:

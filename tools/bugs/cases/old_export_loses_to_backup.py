@@ -9,19 +9,19 @@ She must then have both changes. With --told it will do that the answer names th
 import sys
 import time
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, cut, finish, old_relay, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    new, old = start(net, 3)[0], old_relay(net)
+with Network() as net:
+    new, old = net.start(3)[0], net.old_relay()
     ada, moved = Person(old, "ada"), Person(new, "ada")
     bob = Person(new, "bob")
     ada.do("rename", name="Former")
     for call in ("ignore", "unignore"):
         ada.do(call, who=bob.id)
     time.sleep(3)
-    cut(net, [] if CONTROL else [old])
+    net.cut([] if CONTROL else [old])
     time.sleep(1)
     ada.do("rename", name="Present")
     ada.do("ignore", who=bob.id)

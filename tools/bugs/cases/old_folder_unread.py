@@ -8,20 +8,20 @@ position, but puts each message that it reads again above that mark.
 """
 
 import shutil
-import sys
 import time
 
-from founded import network, ready
-from harness import need, within
-from record_rooms import Person, start, stop
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import LEISURELY, Person
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
-    *stores, home = start(net, 4, 1)
-    ada, bob = Person(stores[0], "ada"), Person(home, "bob")
+with Network() as net:
+    *stores, home = net.start(4, 1, irc=False)
+    ada, bob = Person(stores[0], "ada", pace=LEISURELY), Person(home, "bob", pace=LEISURELY)
     room = ada.room("garden", bob)
     ada.do("send", room=room, text="before the backup")
     time.sleep(1)
-    stop(home)
+    home.stop()
     shutil.copytree(home.data, home.home / "backup")
     home.start()
     ready(home)
@@ -32,9 +32,9 @@ with network() as net:
     need(bob.do("mark_read", room=room)["unread"] == 0, "set-up: marking left some unread")
     time.sleep(70)
 
-    stop(home)
+    home.stop()
     shutil.rmtree(home.data)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         shutil.copytree(home.home / "backup", home.data)
     home.start()
     ready(home)

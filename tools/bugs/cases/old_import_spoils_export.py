@@ -3,22 +3,24 @@
 --control: the export is not edited.
 """
 
-from founded import network, ready
-from guards_rooms import from_text, to_text
-from harness import need
-from leads_net import CONTROL, Person, finish, old_relay, start
-from talk import number
+from ..drivers.exports import from_text, to_text
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.postcard import num
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    new, old = start(net, 3)[0], old_relay(net)
+with Network() as net:
+    new, old = net.start(3)[0], net.old_relay()
     eve, spare = Person(old, "eve"), Person(old, "spare")
     eve.room("Garden", kind="public")
-    joined, body = number(eve.do("me")["rooms"][0]["read"]), from_text(eve.do("export")["account"])
+    joined, body = num(eve.do("me")["rooms"][0]["read"]), from_text(eve.do("export")["account"])
     need(joined in body, "set-up: the export has another form")
-    body = body[:32] + bytes(32) + body[64:].replace(joined, joined if CONTROL else number(2**63), 1)
+    body = body[:32] + bytes(32) + body[64:].replace(joined, joined if CONTROL else num(2**63), 1)
     spare.do("import", account=to_text("account1", body))
     old.stop()
-    old.program = None
+    old.program = BINARY
     old.start()
     ready(old)
     status, _ = Person(new, "moved").insist("import", account=spare.do("export")["account"])

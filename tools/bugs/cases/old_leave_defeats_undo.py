@@ -6,11 +6,12 @@ did, and Cy stays out. With --control Cy never leaves.
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    *_, here, there = start(net, 3, 2)
+with Network() as net:
+    *_, here, there = net.start(3, 2)
     ada, bob, cy = Person(here, "ada"), Person(here, "bob"), Person(there, "cy")
     room = ada.room("Garden", bob, cy)
     ada.do("set_role", room=room, who=bob.id, role="moderator")

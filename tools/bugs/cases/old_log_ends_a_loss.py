@@ -8,13 +8,14 @@ copies an older backup over its `log/` with `cp -a`. Nobody gives anything up, s
 
 import time
 
-from core_net import network
-from harness import fill
-from losses_net import CONTROL, TOPICS, copy, cut_segment, demand_no_hole, start_refusing
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, cut_segment, demand_no_hole, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL
 
-with network() as net:
+with Network(bootstraps=3) as net:
     first, *_ = stores = net.grow(*["1GB"] * 3)
-    backup = first.folder / "backup"
+    backup = first.home / "backup"
     acked = fill(stores, TOPICS, 48)
     time.sleep(2)
     if not CONTROL:

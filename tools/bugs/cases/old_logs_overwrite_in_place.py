@@ -6,22 +6,23 @@ refused. --control: they keep their logs.
 
 import time
 
-from core_net import network
-from harness import fill
-from losses_net import CONTROL, TOPICS, copy, demand_no_hole
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, demand_no_hole
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 48)
     time.sleep(20)
     for store in stores:
-        copy(store.data / "log", store.folder / "backup")
+        copy(store.data / "log", store.home / "backup")
     acked |= fill(stores, TOPICS, 48)
     for store in stores:
         store.power_cut()
     for store in stores:
         if not CONTROL:
-            copy(f"{store.folder}/backup/.", store.data / "log")
+            copy(f"{store.home}/backup/.", store.data / "log")
         store.start()
         time.sleep(1)
         store.power_cut()

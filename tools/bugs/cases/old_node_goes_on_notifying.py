@@ -11,29 +11,29 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-heard = []
+heard: list[str] = []
 
 
 class Hook(BaseHTTPRequestHandler):
-    def do_POST(self):
+    def do_POST(self) -> None:
         hook = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         heard.append(hook["data"]["text"] or f"{hook['type']} to {hook['data']['room']}")
         self.send_response(204)
         self.end_headers()
 
-    def log_message(self, *_):
+    def log_message(self, *_: object) -> None:
         pass
 
 
 server = ThreadingHTTPServer(("127.0.0.1", 0), Hook)
 threading.Thread(target=server.serve_forever, daemon=True).start()
-with network() as net:
-    old, new, other = start(
-        net, 3, edit=lambda text: text + '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
+with Network() as net:
+    old, new, other = net.start(
+        3, edit=lambda text: text + '\n[api.notifications]\nallowed_networks = ["127.0.0.1/32"]\n'
     )
     ada, bob, cy = Person(old, "ada"), Person(other, "bob"), Person(other, "cy")
     garden, public, private = cy.room("Garden", ada, bob), cy.room("Square", ada, kind="public"), cy.room("Den", ada)

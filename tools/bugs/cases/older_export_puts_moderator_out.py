@@ -6,12 +6,13 @@ writes there. His node is lost, and he imports the export on this release. He is
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, old_relay, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    *_, new = start(net, 3, 1)
-    home = old_relay(net)
+with Network() as net:
+    *_, new = net.start(3, 1)
+    home = net.old_relay()
     ada, bob = Person(home, "ada"), Person(home, "bob")
     export = bob.do("export")["account"]
     room = ada.room("Garden", bob)

@@ -11,21 +11,22 @@ import shutil
 import sys
 import time
 
-from core_net import network
-from harness import fill, within
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, within
 
-with network() as net:
+with Network(bootstraps=3) as net:
     store, *_, relay = net.grow(*["20GB"] * 3, None)
     time.sleep(3)
     acked = fill([relay], ["general"], 100)
     segment, copy = max(store.data.glob("log/*.log")), net.folder / "copy"
     shutil.copyfile(segment, copy)
     acked |= fill([relay], ["general"], 20)
-    if "--control" in sys.argv:
+    if CONTROL:
         shutil.copyfile(copy, segment)
     else:
         copy.rename(segment)
     recovered = within(70, lambda: relay.publish("general", "Hello")[0] == 201 and set(acked) <= store.held())
-    print(store.health())
+    print(store.health()[1])
     print(f"the store lacks {len(set(acked) - store.held())} messages, and takes publishes again: {recovered}")
     sys.exit(not recovered)

@@ -9,17 +9,16 @@ With --control the key is an ordinary one, and each store answers the call.
 import socket
 import sys
 import time
-from pathlib import Path
 
-from founded import network
-from harness import need
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need
 
-KEY = bytes([9]) + bytes(31) if "--control" in sys.argv else bytes(32)
+KEY = bytes([9]) + bytes(31) if CONTROL else bytes(32)
 
-with network() as net:
-    stores = net.stores(3, "--store", "1GB")
+with Network() as net:
+    stores = net.grow(*["1GB"] * 3)
     need(stores[0].publish("general", "before")[0] == 201, "set-up: a publish was refused")
-    network_id = bytes.fromhex((Path(stores[0].data) / "network").read_text().strip())
+    network_id = bytes.fromhex((stores[0].data / "network").read_text().strip())
     # A long header with the version and a link's number; then the network, attempt 0, no cookie, and the key.
     call = b"\xc0LP\x00\x04" + b"\x04link\x00" + network_id[:8] + b"\x00\x00" + bytes([len(KEY)]) + KEY
     answered = 0
@@ -34,7 +33,7 @@ with network() as net:
     time.sleep(3)
     ends = [store.child.poll() for store in stores]
     stopped, status = sum(end is not None for end in ends), stores[0].publish("general", "after")[0]
-    need(answered == len(stores) or "--control" not in sys.argv, "set-up: a well-formed call was not answered")
+    need(answered == len(stores) or not CONTROL, "set-up: a well-formed call was not answered")
     print(
         f"after one datagram each, {stopped} of {len(stores)} stores have stopped (exit {ends}), and a publish gets {status or 'no answer'}"
     )

@@ -11,12 +11,13 @@ import sys
 import threading
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 4 --stores 3") as net:
     [node] = net.relays
-    ada, eve = Person(node, "ada"), Person(node, "eve")
+    ada, eve = Person(node, "ada", rate=UNLIMITED), Person(node, "eve", rate=UNLIMITED)
     adas, eves = (it.do("create", name="Room", kind="public")["room"] for it in (ada, eve))
     for _ in range(600):
         eve.do("send", room=eves, text=("a " * 127 + "x ") * 234)

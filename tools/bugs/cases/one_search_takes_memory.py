@@ -13,24 +13,27 @@ import sys
 import time
 from pathlib import Path
 
-from harness import cluster, each, need, within
-from talk import add_user
+from ..drivers.api import Answer, Api
+from ..drivers.cluster import cluster
+from ..drivers.node import Node
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, each, need, within
 
 
-def chat(node, call, **fields):
+def chat(node: Api, call: str, **fields: object) -> Answer:
     return node.call("POST", f"/v1/chat/{call}", json.dumps(fields), timeout=30)
 
 
-def peak_mib(node):
+def peak_mib(node: Node) -> int:
     return int(Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
 
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    eve = add_user(node, "eve")
+    eve = User(node, "eve")
     room = chat(eve, "create", name="Room", kind="public")[1]["room"]
 
-    def send(number):
+    def send(number: int) -> None:
         need(
             within(60, lambda: chat(eve, "send", room=room, text="aaa " * 15_000, key=str(number))[0] == 200),
             "set-up: not sent",
@@ -39,10 +42,9 @@ with cluster("--nodes 4 --stores 3") as net:
     each(send, range(int(os.environ.get("COUNT", "1000"))), threads=4)
     time.sleep(2)
     before, start = peak_mib(node), time.monotonic()
-    status, _ = chat(eve, "search", text=('"aaa" ' if "--control" in sys.argv else "aaa ") * 32, limit=1)
+    status, _ = chat(eve, "search", text=('"aaa" ' if CONTROL else "aaa ") * 32, limit=1)
     growth = peak_mib(node) - before
     print(
-        f"one search for one message got {status} after {time.monotonic() - start:.1f} s, "
-        f"and raised the node's peak memory from {before} MiB by {growth} MiB"
+        f"one search for one message got {status} after {time.monotonic() - start:.1f} s, and raised the node's peak memory from {before} MiB by {growth} MiB"
     )
     sys.exit(growth > 128)

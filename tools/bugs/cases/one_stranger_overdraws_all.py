@@ -9,39 +9,40 @@ then tries to open a stream every two seconds.
 
 import sys
 import time
-from pathlib import Path
 
-from founded import network, ready, status
-from frames_peer import Peer, blob, frame, num, opt, seq
-from harness import each, need
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.peer import CAPPED, Peer, frame
+from ..drivers.postcard import blob, num, opt, seq
+from ..drivers.steps import CONTROL, each, need, slept
 
-with network() as net:
-    stores = net.stores(5, "--store", "10GB")
-    ids = {it: bytes.fromhex(status(it)["id"])[:8] for it in stores}
-    honest = net.add(None)
+with Network(options=CAPPED) as net:
+    stores = net.grow(*["10GB"] * 5)
+    ids = {it: bytes.fromhex(it.status()["id"])[:8] for it in stores}
+    honest = net.join("stranger", None, None).start()
     ready(honest)
     for node in [honest, *stores]:
         node.child.terminate()
         node.child.wait()
-        text = Path(node.config).read_text()
+        text = node.config.read_text()
         if node is honest:
             text, node.api = (it.replace(f"127.0.0.1:{node.port}", f"127.9.9.9:{node.port}") for it in (text, node.api))
-        Path(node.config).write_text(text + '\n[impairment]\nrtt = "100ms"\n')
+        node.config.write_text(text + '\n[impairment]\nrtt = "100ms"\n')
         node.start()
         ready(node)
     time.sleep(10)
 
-    def subscribe(number):
+    def subscribe(number: int) -> int:
         with honest.open("GET", f"/v1/topics/t{number}/events") as reply:
             return reply.status
 
     need(all(subscribe(-n) == 200 for n in range(1, 6)), "set-up: streams are refused before the burst")
 
-    def burst(store):
+    def burst(store: Node) -> None:
         peer = Peer(store, seed=b"\7" * 32)
         need(peer.greet(), "set-up: no welcome")
         others = [opt(id) + bytes(16) for it, id in ids.items() if it is not store]
-        targets = seq(others[:1] if "--control" in sys.argv else others)
+        targets = seq(others[:1] if CONTROL else others)
         # A question of a later release, which is within the limits.
         read = peer.id + bytes(16) + blob(num(99) + bytes(60_000)) + num(0) + opt(None) + num(0)
         for number in range(14):
@@ -51,7 +52,7 @@ with network() as net:
         peer.close()
 
     each(burst, stores)
-    answers = each(lambda number: time.sleep(2 * number) or subscribe(number), range(20))
+    answers = each(lambda number: slept(2 * number) and subscribe(number), range(20))
     print(answers)
     refused = sum(it != 200 for it in answers)
     print(f"in the 40 s after one key's burst, {refused} of 20 streams of an honest stranger were refused")

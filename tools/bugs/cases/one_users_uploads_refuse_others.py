@@ -6,44 +6,39 @@ after a refusal. None of Ada's may be refused. But Bob sends far too few to coun
 With --control Bob keeps only one under way."""
 
 import collections
-import copy
-import json
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections import Counter
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from core_net import network, ready
-from harness import need
+from ..drivers.api import Answer
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need
 
-
-def user(node, name):
-    node = copy.copy(node)
-    node.token = node.call("POST", "/v1/users", json.dumps({"name": name}))[1]["token"]
-    return node
-
-
-with network(("impairment", 'rtt = "40ms"')) as net, ThreadPoolExecutor(64) as pool:
+with Network(("impairment", 'rtt = "40ms"'), bootstraps=3) as net, ThreadPoolExecutor(64) as pool:
     net.grow(*["20GB"] * 7)
-    relay = net.add(None)
+    relay = net.add()
     relay.config.write_text('uplink = "8Mbit/s"\n' + relay.config.read_text())
     relay.start()
     ready(relay)
-    ada, bob = user(relay, "ada"), user(relay, "bob")
+    ada, bob = User(relay, "ada"), User(relay, "bob")
 
-    def chat(seconds):
-        calls = []
+    def chat(seconds: int) -> Counter[tuple[int, str | None]]:
+        calls: list[tuple[int, Future[Answer]]] = []
         for size in (50, 5000) * (seconds // 2):
             calls.append((size, pool.submit(ada.publish, f"chat{len(calls) % 10}", "x" * size)))
             time.sleep(1)
         return collections.Counter((size, it.result()[1].get("message")) for size, it in calls if it.result()[0] != 201)
 
-    def flood(n):
+    def flood(n: int) -> None:
         while time.monotonic() < end:
             time.sleep(bob.publish(f"t{n}", "x" * 60_000)[0] != 201)
 
     need(not chat(20), "set-up: Ada was refused before the flood")
     end = time.monotonic() + 50
-    pool.map(flood, range(1 if "--control" in sys.argv else 32))
+    pool.map(flood, range(1 if CONTROL else 32))
     print(dict(refused := chat(50)))
     print(f"{refused.total()} of 50 of the other user's publishes were refused")
     sys.exit(bool(refused))

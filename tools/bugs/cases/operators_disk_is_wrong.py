@@ -11,33 +11,36 @@ Two operators upload 10 MB each to three stores of 1 GB, and one of those stores
 import os
 import sys
 import time
+from pathlib import Path
 
-from founded import network, ready, run
-from harness import ledgerpost
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.programs import ledgerpost, run
+from ..drivers.steps import CONTROL
 
-control, SIZE = "--control" in sys.argv, 10_000_000
+SIZE = 10_000_000
 
 
-def upload(node, file):
+def upload(node: Node, file: Path) -> None:
     room = ledgerpost("room", "create", "Files", "--config", node.config).stdout.strip()
     run("room", "upload", room, file, "--config", node.config)
 
 
-def listed(node):
+def listed(node: Node) -> list[float]:
     """Megabytes of disk: (its own operator's, all others')."""
     rows = node.call("GET", "/v1/operators")[1]["operators"]
     return [sum(it["disk"]["used"] for it in rows if it["own"] == own) / 1e6 for own in (True, False)]
 
 
-with network() as net:
-    here, there, _ = stores = net.stores(3, "--store", "1GB")
+with Network() as net:
+    here, there, _ = stores = net.grow(*["1GB"] * 3)
     file = net.folder / "file.bin"
     file.write_bytes(os.urandom(SIZE))
-    upload(there if control else here, file)
+    upload(there if CONTROL else here, file)
     upload(there, file)
     time.sleep(3)
     before = listed(here)
-    if not control:
+    if not CONTROL:
         here.child.terminate()
         here.child.wait()
         here.start()
@@ -45,7 +48,6 @@ with network() as net:
         time.sleep(3)
     after = listed(here)
     print(
-        f"of 20 MB on its disk, the store lists {before[0]:.1f} MB for its own operator and {before[1]:.1f} MB for others; "
-        f"later {after[0]:.1f} and {after[1]:.1f}"
+        f"of 20 MB on its disk, the store lists {before[0]:.1f} MB for its own operator and {before[1]:.1f} MB for others; later {after[0]:.1f} and {after[1]:.1f}"
     )
     sys.exit(min(sum(before), sum(after)) < 18)

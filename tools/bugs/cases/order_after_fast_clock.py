@@ -8,17 +8,19 @@ import itertools
 import json
 import sys
 
-from followers import Follower
-from harness import need
-from net import WAN, Node, chapters, each, main, network, sleep
+from ..drivers.clocks import own_clocks, shift
+from ..drivers.network import WAN
+from ..drivers.node import Node
+from ..drivers.sessions import Follower, Session, session, together
+from ..drivers.steps import CONTROL, need
 
 
-async def write(name: str, node: Node) -> None:
-    token = (await node.call("POST", "/v1/users", json.dumps({"name": name})))[1]["token"]
+async def write(calls: Session, name: str, node: Node) -> None:
+    token = (await calls.call(node, "POST", "/v1/users", json.dumps({"name": name})))[1]["token"]
     for number in itertools.count():
         headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": str(number)}
-        while (await node.call("POST", "/v1/topics/t/messages", f"{name} {number}", headers))[0] != 201:
-            await sleep(0.5)
+        while (await calls.call(node, "POST", "/v1/topics/t/messages", f"{name} {number}", headers))[0] != 201:
+            await asyncio.sleep(0.5)
 
 
 def swaps(texts: list[str]) -> int:
@@ -31,19 +33,19 @@ def swaps(texts: list[str]) -> int:
 
 
 async def run() -> bool:
-    async with network(["store"] * 8 + ["relay"] * 7, WAN + chapters("24kB"), clocks=True) as net:
-        await sleep(4)
-        fast, *rest = net.relays
-        writers = [asyncio.create_task(write(f"u{number}", rest[number % 2])) for number in range(6)]
-        await sleep(12)
-        fast.skew(0 if "--control" in sys.argv else 300)
-        await sleep(0.2)
-        need((await fast.pub("t", "fast 0"))[0] == 201, "set-up: the fast message was refused")
-        fast.skew(0)
-        await sleep(2)
-        readers = [Follower("t") for _ in rest[2:]]
-        await each(it.follow(node) for it, node in zip(readers, rest[2:], strict=True))
-        await sleep(60)
+    async with session(8, 7, [*WAN, ("impairment", 'largest_chapter = "24kB"')], prepare=own_clocks) as (net, calls):
+        await asyncio.sleep(4)
+        fast, *rest = net.nodes[8:]
+        writers = [asyncio.create_task(write(calls, f"u{number}", rest[number % 2])) for number in range(6)]
+        await asyncio.sleep(12)
+        shift(fast.env, 0 if CONTROL else 300)
+        await asyncio.sleep(0.2)
+        need((await calls.publish(fast, "t", "fast 0"))[0] == 201, "set-up: the fast message was refused")
+        shift(fast.env, 0)
+        await asyncio.sleep(2)
+        readers = [Follower(calls, "t") for _ in rest[2:]]
+        await together(it.follow(node) for it, node in zip(readers, rest[2:], strict=True))
+        await asyncio.sleep(60)
         for writer in writers:
             writer.cancel()
         given, swapped = sum(len(it.texts) for it in readers), sum(swaps(it.texts) for it in readers)
@@ -52,4 +54,4 @@ async def run() -> bool:
         return swapped > 0
 
 
-main(run())
+sys.exit(asyncio.run(run()))

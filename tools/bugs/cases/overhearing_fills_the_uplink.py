@@ -11,12 +11,14 @@ import os
 import sys
 import time
 
-from founded import network, ready
-from frames_peer import Peer, cap_uplink, chat_during, frame, metric, num, overhear_and_withdraw
-from harness import need, within
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.peer import CAPPED, Peer, cap_uplink, chat_during, frame, overhear_and_withdraw
+from ..drivers.postcard import num
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
-    stores = net.stores(5, "--store", "10GB")
+with Network(options=CAPPED) as net:
+    stores = net.grow(*["10GB"] * 5)
     store = stores[1]
     cap_uplink(store, "10Mbit/s")
     ready(*stores)
@@ -24,24 +26,23 @@ with network() as net:
     stranger = Peer(store)
     need(stranger.greet() and within(20, lambda: store.page("general")[0] == 200), "set-up: no welcome, or no page")
     topics = [os.urandom(16) for _ in range(1200)]
-    frames = overhear_and_withdraw(topics, is_direct="--control" in sys.argv)
-    if "--subscribe" in sys.argv and "--control" not in sys.argv:
+    frames = overhear_and_withdraw(topics, is_direct=CONTROL)
+    if "--subscribe" in sys.argv and not CONTROL:
         frames = [frame("Subscribe", it, num(1, 3, 1, 0, 0, 0)) + frame("Unsubscribe", it, num(1)) for it in topics]
 
-    def ask():
+    def ask() -> None:
         stranger.send(*frames)
         time.sleep(0.05)
 
     names = ("wire_bytes_received_total", "budgets_upkeep_bytes")
-    before = [metric(store, name) for name in names]
+    before = [store.metric(name) for name in names]
     answers = chat_during(store, 20, ask, pages=True)
-    got, upkeep = [(metric(store, name) - old) / 1e6 for name, old in zip(names, before)]
+    got, upkeep = [(store.metric(name) - old) / 1e6 for name, old in zip(names, before)]
     refused, slow = (
         sum(code // 100 != 2 for code, _ in answers),
         sum(code // 100 == 2 and took > 1 for code, took in answers),
     )
     print(
-        f"the store got {got:.1f} MB and sent {upkeep:.1f} MB as upkeep, and calls the stranger {store.peers()[stranger.id.hex()]['standing']}; "
-        f"of its own user's {len(answers)} publishes and pages, {refused} were refused and {slow} more took over 1 s"
+        f"the store got {got:.1f} MB and sent {upkeep:.1f} MB as upkeep, and calls the stranger {store.peers()[stranger.id.hex()]['standing']}; of its own user's {len(answers)} publishes and pages, {refused} were refused and {slow} more took over 1 s"
     )
     sys.exit(refused + slow > len(answers) // 10)

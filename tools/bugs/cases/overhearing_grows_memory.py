@@ -11,21 +11,22 @@ import sys
 import time
 from pathlib import Path
 
-from founded import network
-from frames_peer import Peer, last_words, overhear_and_withdraw
-from harness import need
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.peer import CAPPED, Peer, overhear_and_withdraw
+from ..drivers.steps import CONTROL, need
 
 PAIRS, AT_ONCE = 12_000_000, 600
 
 
-def resident(node):
+def resident(node: Node) -> float:
     return int(Path(f"/proc/{node.pid}/statm").read_text().split()[1]) * 4096 / 1e6
 
 
-with network() as net:
-    stores = net.stores(5, "--store", "10GB")
+with Network(options=CAPPED) as net:
+    stores = net.grow(*["10GB"] * 5)
     store = stores[1]
-    if "--control" not in sys.argv:
+    if not CONTROL:
         stores[4].kill()
     for number in range(10):
         store.publish(f"topic{number}", "a dead link shows only when it is used")
@@ -38,13 +39,12 @@ with network() as net:
             if not stranger.closed:
                 stranger.send(*frames, size=30_000)
         stranger.wait(lambda: False, 1)
-        need(store.child.poll() is None, f"the store has stopped: {last_words(store)}")
+        need(store.child.poll() is None, f"the store has stopped: {store.last_words()}")
         sizes.append(resident(store))
     stranger.close()
     time.sleep(12)
     left = resident(store)
     print(
-        f"over {PAIRS:,} pairs the store's memory went {', '.join(f'{it:.0f}' for it in sizes)} MB, "
-        f"and is {left:.0f} MB 12 s after the stranger has gone"
+        f"over {PAIRS:,} pairs the store's memory went {', '.join(f'{it:.0f}' for it in sizes)} MB, and is {left:.0f} MB 12 s after the stranger has gone"
     )
     sys.exit(left - sizes[0] > 40)

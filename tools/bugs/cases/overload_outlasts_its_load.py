@@ -10,7 +10,6 @@ It takes about four minutes, and two cores that have no other work.
 import asyncio
 import collections
 import itertools
-import json
 import mmap
 import os
 import random
@@ -19,66 +18,57 @@ import struct
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from unittest.mock import patch
+from typing import Any
 
-import harness
-from harness import need, within
-from suspects_drivers import CONTROL, library
+from ..drivers.api import Json
+from ..drivers.cluster import cluster
+from ..drivers.node import Node
+from ..drivers.programs import library
+from ..drivers.steps import CONTROL, need
+from ..drivers.websocket import Link
 
 NODES, STREAMS, COST_US = 64, 600, 400
 TOPICS = NODES * STREAMS // 3
 rng, cores = random.Random(1), sorted(os.sched_getaffinity(0))
 
 
-class Socket:
-    async def open(self, node):
-        self.tags, self.handlers = itertools.count(1), {}
-        self.reader, self.writer = await asyncio.open_connection(*node.api.removeprefix("http://").split(":"))
-        self.writer.write(
-            (
-                "GET /v1/ws?notices=true HTTP/1.1\r\nHost: node\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                f"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {'A' * 22}==\r\n"
-                f"Authorization: Bearer {node.token}\r\n\r\n"
-            ).encode()
-        )
-        await self.reader.readuntil(b"\r\n\r\n")
+class Caller:
+    def __init__(self, link: Link) -> None:
+        self.link, self.tags = link, itertools.count(1)
+        self.handlers: dict[int, Callable[[Json], None]] = {}
         self.task = asyncio.create_task(self.read())
-        return self
 
-    async def ask(self, then=lambda answer: None, **request):
+    async def ask(self, then: Callable[[Json], None] = lambda _: None, **request: Any) -> Json:
         """The first answer. Later ones go to `then`."""
-        tag, first = next(self.tags), asyncio.get_running_loop().create_future()
+        tag = next(self.tags)
+        first: asyncio.Future[Json] = asyncio.get_running_loop().create_future()
         self.handlers[tag] = lambda answer: then(answer) if first.done() else first.set_result(answer)
-        body = json.dumps({**request, "tag": tag}).encode()
-        size = bytes([128 | len(body)]) if len(body) < 126 else b"\xfe" + len(body).to_bytes(2, "big")
-        self.writer.write(b"\x81" + size + bytes(4) + body)
+        self.link.send(**request, tag=tag)
         return await first
 
-    async def read(self):
+    async def read(self) -> None:
         while True:
-            kind, size = await self.reader.readexactly(2)
-            if size > 125:
-                size = int.from_bytes(await self.reader.readexactly(2 if size == 126 else 8), "big")
-            body = await self.reader.readexactly(size)
-            if kind & 15 == 1 and (answer := json.loads(body))["tag"]:
+            if (answer := await self.link.receive())["tag"]:
                 self.handlers[answer["tag"]](answer)
 
 
-def pin(nodes, allowed):
+def pin(nodes: Sequence[Node], allowed: Sequence[int]) -> None:
     for node in nodes:
         for thread in os.listdir(f"/proc/{node.pid}/task"):
             with suppress(OSError):
                 os.sched_setaffinity(int(thread), allowed)
 
 
-async def main(nodes, paused, make_free):
-    sockets = [await Socket().open(node) for node in nodes]
-    listeners, heard, held, acked = collections.defaultdict(list), set(), set(), {}
+async def main(nodes: Sequence[Node], paused: Sequence[Node], make_free: Callable[[bool], None]) -> bool:
+    sockets = [Caller(await Link.open(node, "/v1/ws?notices=true")) for node in nodes]
+    listeners, heard, acked = collections.defaultdict(list), set(), {}
+    held: set[tuple[Caller, str]] = set()
 
-    async def subscribe(socket, topic):
-        def then(answer):
+    async def subscribe(socket: Caller, topic: str) -> None:
+        def then(answer: Json) -> None:
             if answer["type"] == "event":
                 heard.add((socket, answer["message"]["id"]))
             elif answer["type"] == "notice":
@@ -88,31 +78,34 @@ async def main(nodes, paused, make_free):
             await asyncio.sleep(1)
         listeners[topic].append(socket)
 
-    async def subscribe_all(socket):
+    async def subscribe_all(socket: Caller) -> None:
         topics = rng.sample(range(TOPICS), STREAMS)
         for at in range(0, STREAMS, 20):
             await asyncio.gather(*(subscribe(socket, f"t{it}") for it in topics[at : at + 20]))
 
-    async def request(**fields):
+    async def request(**fields: Any) -> bool:
         topic = f"t{rng.randrange(min(TOPICS, 300))}"
         answer = await rng.choice(sockets).ask(topic=topic, **fields)
         if answer["type"] == "published":
             acked[answer["id"]] = topic
-        return answer["type"] != "error"
+        return bool(answer["type"] != "error")
 
-    async def offer(seconds, rate):
-        began, tasks = time.monotonic(), []
+    async def offer(seconds: int, rate: int) -> list[asyncio.Task[bool]]:
+        began = time.monotonic()
+        tasks: list[asyncio.Task[bool]] = []
         for turn in range(seconds * rate):
             tasks += map(asyncio.create_task, (request(type="publish", text="x" * 250), request(type="history")))
             await asyncio.sleep(began + (turn + 1) / rate - time.monotonic())
         return tasks
 
-    def missing():
+    def missing() -> int:
         return sum((socket, key) not in heard for key, topic in acked.items() for socket in listeners[topic])
 
     await asyncio.gather(*map(subscribe_all, sockets))
     await asyncio.sleep(25)
-    pin(nodes, cores[:1]), os.sched_setaffinity(0, cores[1:]), make_free(False)
+    pin(nodes, cores[:1])
+    os.sched_setaffinity(0, cores[1:])
+    make_free(False)
     before = await asyncio.gather(*await offer(15, 1))
     need(all(before), f"set-up: only {sum(before)} of {len(before)} requests were served before the load")
     for store in paused:
@@ -125,7 +118,8 @@ async def main(nodes, paused, make_free):
     await asyncio.gather(*earlier)
     late, interrupted = missing(), len(held)
 
-    make_free(True), pin(nodes, cores)
+    make_free(True)
+    pin(nodes, cores)
     for _ in range(90):
         if missing() or held:
             await asyncio.sleep(1)
@@ -143,18 +137,14 @@ with tempfile.TemporaryDirectory() as scratch, open(f"{scratch}/rate", "w+b") as
     file.truncate(64)
     state = mmap.mmap(file.fileno(), 64)
 
-    def make_free(is_free):
+    def make_free(is_free: bool) -> None:
         """A datagram costs less the higher the machine's rate is, and nothing at an endless one."""
         for _ in range(20):
             state[:16] = struct.pack("dd", time.monotonic(), float("inf") if is_free else 0)
             time.sleep(0.002)
 
-    shim = library(f"{scratch}/slow.so", Path("scripts/slow-udp.c").read_text())
+    shim = library(Path(scratch), Path("scripts/slow-udp.c").resolve())
     os.environ.update(LD_PRELOAD=shim, SLOW_US=str(COST_US), SLOW_STATE=file.name)
     make_free(True)
-    patient = patch.object(harness, "within", lambda _, check: within(150, check))
-    with (
-        patient,
-        harness.cluster(f"--nodes {NODES} --stores 24 --cells 4 --rtt-ms 40 --jitter-ms 5 --loss-percent 2") as net,
-    ):
+    with cluster(f"--nodes {NODES} --stores 24 --cells 4 --rtt-ms 40 --jitter-ms 5 --loss-percent 2") as net:
         sys.exit(asyncio.run(main(net.nodes, net.stores[:6] if "--pause" in sys.argv else [], make_free)))

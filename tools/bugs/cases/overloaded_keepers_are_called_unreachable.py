@@ -12,16 +12,17 @@ import threading
 import time
 from collections import Counter
 
-from core_net import network
-from harness import need
-from stress_ws import Link
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need
+from ..drivers.websocket import Link, allow_many_files
 
-SLOW = [] if "--control" in sys.argv else [("impairment", 'request_time = "60ms"')]
+SLOW = [] if CONTROL else [("impairment", 'request_time = "60ms"')]
 COUNT = 200
 
 
-async def subscribe():
-    link, answers = await Link.open(relay), {}
+async def subscribe() -> Counter[str]:
+    link = await Link.open(relay)
+    answers: dict[int, str] = {}
     for tag in range(1, COUNT + 1):
         link.send(type="subscribe", tag=tag, topic=f"t{tag}")
     while len(answers) < COUNT:
@@ -31,12 +32,13 @@ async def subscribe():
     return Counter(answers.values())
 
 
-def read(topic):
+def read(topic: str) -> None:
     while not done.wait(0.05):
         other.page(topic)
 
 
-with network(("impairment", 'rtt = "40ms"'), *SLOW) as net:
+allow_many_files()
+with Network(("impairment", 'rtt = "40ms"'), *SLOW, bootstraps=3) as net:
     *stores, relay, other = net.grow(*["20GB"] * 5, None, None)
     time.sleep(4)
     done = threading.Event()

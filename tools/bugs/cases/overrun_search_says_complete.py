@@ -11,11 +11,12 @@ import signal
 import sys
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 5 --stores 3") as net:
-    eve, ada = Person(net.relays[0], "eve", rate=100_000), Person(net.relays[1], "ada")
+    eve, ada = Bot(net.relays[0], "eve", rate=100_000), Bot(net.relays[1], "ada")
     room = ada.do("create", name="Garden", kind="public")["room"]
     eve.do("join", link=ada.do("link", room=room)["link"])
     time.sleep(1)

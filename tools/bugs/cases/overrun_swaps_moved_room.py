@@ -12,12 +12,13 @@ import signal
 import sys
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 5 --stores 3") as net:
-    ada, bob, carl = (Person(net.relays[0], name) for name in ("ada", "bob", "carl"))
-    eve, dan = Person(net.relays[0], "eve", rate=100_000), Person(net.relays[1], "dan", rate=100_000)
+    ada, bob, carl = (Bot(net.relays[0], name) for name in ("ada", "bob", "carl"))
+    eve, dan = Bot(net.relays[0], "eve", rate=100_000), Bot(net.relays[1], "dan", rate=100_000)
     room = ada.do("create", name="Garden", kind="private")["room"]
     link = ada.do("link", room=room)["link"]
     for it in (bob, carl, eve, dan):
@@ -35,7 +36,8 @@ with cluster("--nodes 5 --stores 3") as net:
         ada.do("remove", room=room, who=carl.account)
     for number in range(90, 100):
         bob.do("send", room=room, text=str(number))
-    seen, end = [], time.monotonic() + 90
+    end = time.monotonic() + 90
+    seen: list[int] = []
     while len(seen) < 100 and time.monotonic() < end:
         news = dan.do("updates", after=cursor, wait=True)
         cursor = news["cursor"]

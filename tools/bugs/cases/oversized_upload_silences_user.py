@@ -7,20 +7,22 @@ one word. --control: she uploads only the file that fits.
 import json
 import os
 import subprocess
+from pathlib import Path
 
-from founded import network
-from harness import binary, need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    node = start(net, 3, edit=lambda text: text.replace("[ledger]\n", "[ledger]\nallowances = false\n"))[0]
+with Network() as net:
+    node = net.start(3, edit=lambda text: text.replace("[ledger]\n", "[ledger]\nallowances = false\n"))[0]
     ada, file = Person(node, "ada"), net.folder / "plan.bin"
     room = ada.room("Garden")
     need(node.call("PUT", "/v1/users/ada/quota", json.dumps({"publish": 3_000_000}))[0] == 204, "set-up: no quota")
 
-    def upload(size):
+    def upload(size: int) -> bool:
         file.write_bytes(os.urandom(size))
-        command = [binary(), "room", "upload", room, file, "--api", node.api]
+        command: list[str | Path] = [BINARY, "room", "upload", room, file, "--api", node.api]
         return subprocess.run(command, env={**os.environ, "LEDGERPOST_TOKEN": ada.token}).returncode == 0
 
     sizes = [2_800_000] if CONTROL else [5_000_000, 2_800_000, 2_800_000]

@@ -7,19 +7,20 @@ With --control the node keeps its file.
 """
 
 import sys
-from pathlib import Path
 
-from chat_rooms import CONTROL, Person, remove_rooms_db
-from harness import cluster, each, need
+from ..drivers.cluster import cluster
+from ..drivers.damaged_rooms import remove_rooms_db
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 5 --stores 3 --rtt-ms 40") as net:
     here, there = net.relays
-    ada, bob = Person(here, "ada"), Person(there, "bob")
+    ada, bob = Person(here, "ada", rate=UNLIMITED), Person(there, "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="private")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
-    bob.texts(room)
+    bob.all_texts(room)
     there.kill()
-    old = {path: path.read_bytes() for path in Path(there.data).glob("rooms.db*")}
+    old = {path: path.read_bytes() for path in there.data.glob("rooms.db*")}
     there.start()
     for number in range(5):
         bob.do("send", room=room, text=str(number), key=str(number))
@@ -32,7 +33,7 @@ with cluster("--nodes 5 --stores 3 --rtt-ms 40") as net:
     there.start()
     for number in range(5, 10):
         bob.do("send", room=room, text=str(number), key=str(number))
-    seen = [int(it) for it in bob.texts(room) if it.isdigit()]
+    seen = [int(it) for it in bob.all_texts(room) if it.isdigit()]
     need(len(seen) == 10, f"the pages have {len(seen)} of 10")
 print(*seen)
 swapped = sum(it < max(seen[: at + 1]) for at, it in enumerate(seen))

@@ -7,20 +7,20 @@ With --retry he repeats 0 instead, which must get the time of its first try.
 """
 
 import sys
-from pathlib import Path
 
-from chat_rooms import CONTROL, Person, remove_rooms_db
-from harness import cluster, each, need
-from leads_net import finish
+from ..drivers.cluster import cluster
+from ..drivers.damaged_rooms import remove_rooms_db
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, each, finish, need
 
 with cluster("--nodes 5 --stores 3 --rtt-ms 40") as net:
     here, there = net.relays
-    ada, bob = Person(here, "ada"), Person(there, "bob")
+    ada, bob = Person(here, "ada", rate=UNLIMITED), Person(there, "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="private")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
-    bob.texts(room)
+    bob.all_texts(room)
     there.kill()
-    old = {path: path.read_bytes() for path in Path(there.data).glob("rooms.db*")}
+    old = {path: path.read_bytes() for path in there.data.glob("rooms.db*")}
     there.start()
     each(lambda _: ada.do("send", room=room, text="x" * 200), range(3000))
     first = bob.do("send", room=room, text="0", key="0")["sent_at"]
@@ -34,6 +34,6 @@ with cluster("--nodes 5 --stores 3 --rtt-ms 40") as net:
         second = bob.do("send", room=room, text="0", key="0")["sent_at"]
         finish(first == second, f"the first try is dated {first}, and the retry {second}")
     bob.do("send", room=room, text="1", key="1")
-    seen = [it for it in bob.texts(room) if it.isdigit()]
+    seen = [it for it in bob.all_texts(room) if it.isdigit()]
     need(len(seen) == 2, f"set-up: the pages have {len(seen)} of 2")
     finish(seen == ["0", "1"], f"Bob's messages stand as {seen}")

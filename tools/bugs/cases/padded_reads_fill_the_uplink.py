@@ -10,26 +10,28 @@ import itertools
 import sys
 import time
 
-from founded import network, ready, status
-from frames_peer import Peer, blob, cap_uplink, chat_during, frame, metric, num, opt, seq
-from harness import need, within
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.peer import CAPPED, Peer, cap_uplink, chat_during, frame
+from ..drivers.postcard import blob, num, opt, seq
+from ..drivers.steps import CONTROL, need, within
 
 PRINTS = 48_000
 
-with network() as net:
-    stores = net.stores(5, "--store", "10GB")
-    store, keepers = stores[1], [bytes.fromhex(status(it)["id"])[:8] for it in stores]
+with Network(options=CAPPED) as net:
+    stores = net.grow(*["10GB"] * 5)
+    store, keepers = stores[1], [bytes.fromhex(it.status()["id"])[:8] for it in stores]
     cap_uplink(store, "10Mbit/s")
     ready(*stores)
     time.sleep(2)
     stranger, numbers = Peer(store), itertools.count()
     need(stranger.greet() and within(20, lambda: store.page("general")[0] == 200), "set-up: no welcome, or no page")
     padding = num(PRINTS) + bytes(8 * PRINTS)
-    have, beside = (num(0), blob(num(127) + padding)) if "--control" in sys.argv else (padding, b"")
+    have, beside = (num(0), blob(num(127) + padding)) if CONTROL else (padding, b"")
     # Its origin, a topic, the question `Load`, no bytes wanted, no sender named, and what it has.
     read = stranger.id + bytes(16) + blob(num(4)) + num(0) + opt(None) + have
 
-    def ask():
+    def ask() -> None:
         # Any view, nonce and locks will do. It pays for one relay, and needs all five keepers.
         targets = seq([opt(keeper) + bytes(16) for keeper in keepers])
         stranger.send(
@@ -37,17 +39,16 @@ with network() as net:
         )
         stranger.wait(lambda: False, 0.5)
 
-    before = [metric(store, f"wire_bytes_{way}_total") for way in ("received", "sent")]
+    before = [store.metric(f"wire_bytes_{way}_total") for way in ("received", "sent")]
     answers = chat_during(store, 20, ask, pages=True)
     got, sent = [
-        (metric(store, f"wire_bytes_{way}_total") - old) / 1e6 for way, old in zip(("received", "sent"), before)
+        (store.metric(f"wire_bytes_{way}_total") - old) / 1e6 for way, old in zip(("received", "sent"), before)
     ]
     refused, slow = (
         sum(code // 100 != 2 for code, _ in answers),
         sum(code // 100 == 2 and took > 1 for code, took in answers),
     )
     print(
-        f"the store got {got:.1f} MB and sent {sent:.1f} MB, and calls the stranger {store.peers()[stranger.id.hex()]['standing']}; "
-        f"of its own user's {len(answers)} publishes and pages, {refused} were refused and {slow} more took over 1 s"
+        f"the store got {got:.1f} MB and sent {sent:.1f} MB, and calls the stranger {store.peers()[stranger.id.hex()]['standing']}; of its own user's {len(answers)} publishes and pages, {refused} were refused and {slow} more took over 1 s"
     )
     sys.exit(refused + slow > len(answers) // 10)

@@ -4,6 +4,6 @@ Bob's page has a round trip of 400 ms to his node. He writes in a room where oth
 A second later his page puts the message among the stored ones, and it stays. With --control the bot waits 2 s.
 """
 
-from pages import run_steps
+from ..drivers.pages import run_steps
 
 run_steps(__file__)

@@ -8,15 +8,16 @@ No byte is harmed. A node may refuse to start, and is then started again. Each m
 
 import errno
 import time
+from collections.abc import Sequence
 
-from disks_net import READS, Disk
-from founded import network, ready
-from harness import fill, need, within
-from leads_net import CONTROL, finish, start
-from room import enter
+from ..drivers.disks import READS, Disk
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
 
 
-def totals(nodes):
+def totals(nodes: Sequence[Node]) -> dict[tuple[str, str], int]:
     return {
         (node.name, peer["id"]): sum(peer["checkpoint"]["owed"].values())
         for node in nodes
@@ -25,10 +26,10 @@ def totals(nodes):
     }
 
 
-enter()
-with network() as net:
+need_own_namespaces()
+with Network() as net:
     disk = Disk(net)
-    stores = start(net, 3, size="20GB", env=disk.env)
+    stores = net.start(3, size="20GB", env=disk.env)
     fill(stores, [f"topic-{n}" for n in range(50)], 600, size=60_000)
     need(
         within(90, lambda: len(totals(stores)) == 6 and min(totals(stores).values()) > 10_000),

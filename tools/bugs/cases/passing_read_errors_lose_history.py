@@ -10,21 +10,21 @@ is harmed. Afterwards the segments have been deleted, all are ready, and whole p
 import sys
 import time
 
-from disks_net import READS, SYNCS, WRITES, Disk, uncache
-from founded import network, ready
-from harness import fill, missing, need, within
-from leads_net import CONTROL, finish, start
-from room import enter
+from ..drivers.disks import READS, SYNCS, WRITES, Disk, uncache
+from ..drivers.history import fill, missing
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
 
-enter()
-with network() as net:
+need_own_namespaces()
+with Network() as net:
     disk = Disk(net)
-    stores = start(net, 3, env=disk.env)
+    stores = net.start(3, env=disk.env)
     acked = fill(stores, [f"topic-{n}" for n in range(10)], 300)
     time.sleep(3)
     segments = [path for store in stores for path in store.data.glob("log/*.log")]
     for store in stores:
-        uncache(store.data / "log")
+        uncache(*(store.data / "log").iterdir())
     disk.fail(
         WRITES | SYNCS | (0 if CONTROL else READS), stores[0].data / "log" if "--one" in sys.argv else "/data/log"
     )

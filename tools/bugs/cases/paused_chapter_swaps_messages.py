@@ -12,21 +12,23 @@ import signal
 import sys
 import time
 
-from core_net import network
-from harness import fill, need, within
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.steps import CONTROL, need, within
 
 
-def send(topic, text, seconds=30):
+def send(topic: str, text: str, seconds: float = 30) -> list[Node]:
     answers = []
 
-    def acknowledged():
-        answers.append(writer.publish(topic, text, **{"Idempotency-Key": text}))
+    def acknowledged() -> bool:
+        answers.append(writer.publish(topic, text, key=text))
         return answers[-1][0] == 201
 
     return [net.by_id[it] for it in answers[-1][1]["copies"]] if within(seconds, acknowledged) else []
 
 
-def trial(topic):
+def trial(topic: str) -> str | None:
     heard = reader.listen(topic)
     homes = set(net.homes(writer, topic))
     for n in range(40):
@@ -37,20 +39,20 @@ def trial(topic):
     else:
         return None
     time.sleep(4)
-    (reader.folder / "blocked").write_text("".join(f"{it.address}\n" for it in net.nodes))
+    (reader.home / "blocked").write_text("".join(f"{it.address}\n" for it in net.nodes))
     time.sleep(0.2)
     holders = send(topic, "1")
     for store in holders:
         os.kill(store.pid, signal.SIGSTOP)
-    (reader.folder / "blocked").write_text("")
+    (reader.home / "blocked").write_text("")
     sent = send(topic, "2")
-    time.sleep(0 if "--control" in sys.argv else 10)
+    time.sleep(0 if CONTROL else 10)
     for store in holders:
         os.kill(store.pid, signal.SIGCONT)
     if not sent:
         return None
 
-    def order():
+    def order() -> str:
         return "".join(it["text"] for it in heard if len(it["text"]) == 1)
 
     need(within(70, lambda: len(order()) == 2), f"set-up: the stream has only {order()!r}")
@@ -59,7 +61,7 @@ def trial(topic):
 
 
 settings = ['blocked = "blocked"', 'rtt = "40ms"', 'largest_chapter = "200kB"']
-with network(*(("impairment", it) for it in settings)) as net:
+with Network(*(("impairment", it) for it in settings), bootstraps=3) as net:
     *_, writer, reader = net.grow(*["20GB"] * 9, None, None)
     time.sleep(4)
     orders = [order for n in range(3) if (order := trial(f"t{n}"))]

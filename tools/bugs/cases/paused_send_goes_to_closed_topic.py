@@ -6,32 +6,31 @@ repeat each unanswered send with its key. That gets 200 with nothing published, 
 give those messages, until somebody on her node reads a page. With --control nobody is removed.
 """
 
-import json
 import os
 import signal
+import socket
 import time
 from pathlib import Path
+from typing import Any
 
-from clients_net import background
-from founded import network
-from harness import each, need, within
-from leads_net import CONTROL, Person, finish, start
-from talk import dial, frame
+from ..drivers.api import dial
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, background, each, finish, need, within
+from ..drivers.websocket import frame, handshake
 
 
-def send_and_pause(node, sender, room, delay):
+def send_and_pause(node: Node, sender: Person, room: str, delay: float) -> list[tuple[Person, str]]:
     """Pauses the node `delay` after the thread of its rooms has woken for a burst of sends. Returns their keys."""
     keys, link = [f"{sender.name}-{n}" for n in range(60)], dial(node.address)
-    link.sendall(
-        b"GET /v1/chat HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-        b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nAuthorization: Bearer %s\r\n\r\n" % sender.token.encode()
-    )
+    link.sendall(handshake(sender, "/v1/chat"))
     need(b" 101 " in link.recv(4096), "set-up: no WebSocket")
     thread = next(it for it in Path(f"/proc/{node.pid}/task").glob("*/stat") if "(rooms)" in it.read_text())
     calls = [{"type": "send", "tag": n + 1, "room": room, "key": key, "text": key} for n, key in enumerate(keys)]
     sender.do("typing", room=room)
     time.sleep(0.3)
-    link.sendall(b"".join(frame(json.dumps(it).encode(), 1) for it in calls))
+    link.sendall(b"".join(map(frame, calls)))
     end = time.monotonic() + 0.1
     while "(rooms) S" in thread.read_text() and time.monotonic() < end:
         pass
@@ -41,15 +40,16 @@ def send_and_pause(node, sender, room, delay):
     return [(sender, key) for key in keys]
 
 
-links = []
-with network() as net:
-    a, _, _, *relays = start(net, 3, 8)
+links: list[socket.socket] = []
+with Network() as net:
+    a, _, _, *relays = net.start(3, 8)
     ada, eve = Person(a, "ada"), Person(a, "eve")
     senders = [Person(node, f"bob{n}") for n, node in enumerate(relays)]
     room = ada.room("Garden", eve, *senders)
-    given, cursor = set(), ada.do("me")["cursor"]
+    cursor = ada.do("me")["cursor"]
+    given: set[str] = set()
 
-    def follow():
+    def follow() -> None:
         global cursor
         while True:
             code, news = ada.ask("updates", after=cursor, wait=True)
@@ -65,7 +65,10 @@ with network() as net:
     for node in relays:
         os.kill(node.pid, signal.SIGCONT)
     time.sleep(10)
-    retry = lambda it: it[0].do("send", room=room, key=it[1], text=it[1])["id"]
+
+    def retry(it: tuple[Person, str]) -> Any:
+        return it[0].do("send", room=room, key=it[1], text=it[1])["id"]
+
     by_relay = [set(each(retry, it, threads=4)) for it in sends]
     acked = set().union(*by_relay)
     last = senders[0].do("send", room=room, text="the last")["id"]

@@ -6,14 +6,14 @@ some of them swapped. With --control no packet is lost. It needs `npm ci` in web
 """
 
 import itertools
-import os
 import subprocess
 import sys
 import tempfile
 import time
-from pathlib import Path
 
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.steps import need, within
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -27,8 +27,6 @@ await Promise.all(all);
 console.log(retries);
 process.exit();
 """
-web = Path.cwd() / "web"
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
 with (
     cluster(f"--nodes 7 --stores 5 --rtt-ms 40 --loss-percent {0 if '--control' in sys.argv else 2}") as net,
     tempfile.TemporaryDirectory() as scratch,
@@ -36,11 +34,10 @@ with (
     a, b = net.relays
     heard = b.listen("t")
     time.sleep(5)
-    (program := Path(scratch) / "send.mjs").write_text(PROGRAM)
     done = subprocess.run(
-        ["node", "--experimental-websocket", "--no-warnings", "--import", "tsx", program, web / "src/client/index.ts"],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": a.api, "LEDGERPOST_TOKEN": a.token},
+        typescript_program(scratch, PROGRAM),
+        cwd=WEB,
+        env=client_env(a.api, a.token),
         capture_output=True,
         text=True,
         timeout=90,

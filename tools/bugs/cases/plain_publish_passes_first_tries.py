@@ -11,17 +11,19 @@ import time
 
 import aiohttp
 
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.node import Node
+from ..drivers.steps import CONTROL, need, within
 
 
-async def send(node):
+async def send(node: Node) -> None:
     async with (
         aiohttp.ClientSession() as session,
         session.ws_connect(f"{node.api}/v1/ws", headers={"Authorization": f"Bearer {node.token}"}) as socket,
     ):
         await socket.receive_json()
         for n in range(60):
-            stamp, first = {"sent_at": time.time_ns() // 1000, "salt": n}, n % 3 < 2 and "--control" not in sys.argv
+            stamp, first = {"sent_at": time.time_ns() // 1000, "salt": n}, n % 3 < 2 and not CONTROL
             await socket.send_json(
                 {"type": "publish", "tag": n + 1, "topic": "t", "text": str(n), "stamp": stamp, "first_try": first}
             )

@@ -8,17 +8,18 @@ The power fails five seconds after `add_webhook`.
 
 import time
 
-from disks_net import Mains, Receiver, allow_webhooks
-from founded import network, ready
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from room import enter
+from ..drivers.mains import Mains
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, need_own_namespaces, within
+from ..drivers.webhooks import Receiver, allow_webhooks
 
-enter()
-with network() as net:
-    *stores, relay = start(net, 3, 1, edit=allow_webhooks)
+need_own_namespaces()
+with Network() as net:
+    *stores, relay = net.start(3, 1, edit=allow_webhooks)
     relay.stop()
-    mains = Mains(net, relay)
+    mains = Mains(net, relay, relay.home)
     mains.start()
     ready(relay)
     ann, bob, receiver = Person(relay, "ann"), Person(stores[0], "bob"), Receiver()

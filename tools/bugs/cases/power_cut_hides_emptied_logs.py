@@ -8,11 +8,12 @@ Their saved state stays, and shows that they had a log. It has not been saved si
 import shutil
 import time
 
-from core_net import network
-from harness import fill
-from losses_net import CONTROL, TOPICS, demand_no_hole
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, demand_no_hole
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     time.sleep(5)
     acked = fill(stores, TOPICS, 48)

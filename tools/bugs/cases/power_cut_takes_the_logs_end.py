@@ -6,16 +6,17 @@ or refused. --control: they keep their logs.
 
 import time
 
-from core_net import network
-from harness import fill, need
-from losses_net import CONTROL, TOPICS, copy, demand_no_hole
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, demand_no_hole
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 48)
     time.sleep(20)
     for store in stores:
-        copy(store.data / "log", store.folder / "backup")
+        copy(store.data / "log", store.home / "backup")
     synced = [(it.data / "log-end").read_bytes() for it in stores]
     began = time.monotonic()
     acked |= fill(stores, TOPICS, 6)
@@ -25,6 +26,6 @@ with network() as net:
     for store, note in zip(stores, synced, strict=True):
         (store.data / "log-end").write_bytes(note)
         if not CONTROL:
-            copy(f"{store.folder}/backup/.", store.data / "log")
+            copy(f"{store.home}/backup/.", store.data / "log")
         store.start()
     demand_no_hole(stores, acked)

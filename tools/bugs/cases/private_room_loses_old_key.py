@@ -11,8 +11,10 @@ import time
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
-from harness import cluster
-from suspects_drivers import CONTROL, DAY, Clock, Person, restart
+from ..drivers.clocks import DAY, Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL
 
 RETENTION, ONE = 30, "--one" in sys.argv
 
@@ -24,8 +26,13 @@ with TemporaryDirectory() as folder:
     ):
         first, second, third = net.relays
         if ONE:
-            restart(first, clock.env)
-        ada, eve, bob, dan = Person(first, "ada"), Person(first, "eve"), Person(second, "bob"), Person(third, "dan")
+            first.restart(clock.env)
+        ada, eve, bob, dan = (
+            Person(first, "ada", pace=BRISK, rate=UNLIMITED),
+            Person(first, "eve", pace=BRISK, rate=UNLIMITED),
+            Person(second, "bob", pace=BRISK, rate=UNLIMITED),
+            Person(third, "dan", pace=BRISK, rate=UNLIMITED),
+        )
         room = ada.do("create", name="garden", kind="private")["room"]
         for it in (bob, eve):
             ada.do("invite", room=room, who=it.id)
@@ -41,7 +48,7 @@ with TemporaryDirectory() as folder:
             bob.do("send", room=room, text=f"hello {turn}")
 
         ada.do("invite", room=room, who=dan.id)
-        joined = dan.retry("accept", invitation=dan.invitation(room))
+        joined = dan.insist("accept", invitation=dan.invitation(room))
         print("a newcomer's accept:", joined)
         print(f"an invited newcomer's accept got {joined[0]}")
         sys.exit(joined[0] != 200)

@@ -9,13 +9,13 @@ it, and the leave ends that grant. invitation_admits_nobody.py has the same caus
 
 import time
 
-from chat_rooms import CONTROL, Person
-from founded import network
-from harness import need
+from ..drivers.network import Network
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need
 
-with network() as net:
-    stores = net.stores(4, "--store", "1GB")
-    ada, bob = Person(stores[0], "ada"), Person(stores[1], "bob")
+with Network() as net:
+    stores = net.grow(*["1GB"] * 4)
+    ada, bob = Person(stores[0], "ada", rate=UNLIMITED), Person(stores[1], "bob", rate=UNLIMITED)
     room = ada.do("create", name="garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)

@@ -10,9 +10,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from chat_rooms import CONTROL
-from founded import free_port
-from harness import binary, cluster, need
+from ..drivers.cluster import cluster
+from ..drivers.network import free_port
+from ..drivers.programs import BINARY, Done
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net, tempfile.TemporaryDirectory() as scratch:
     node, port = net.nodes[0], free_port()
@@ -29,13 +30,16 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net, tempf
         need(nginx.poll() is None, "set-up: nginx did not start")
         api = f"http://{'' if CONTROL else 'guest:open%2Fsesame@'}127.0.0.1:{port}"
         env = {**os.environ, "LEDGERPOST_TOKEN": node.token}
-        run = lambda *command: subprocess.run(command, capture_output=True, text=True, env=env)
+
+        def run(*command: str | Path) -> Done:
+            return subprocess.run(command, capture_output=True, text=True, env=env)
+
         publish = (
             f"import ledgerpost; ledgerpost.Client({api!r}, {node.token!r}, patience=5).publish('general', 'hello')"
         )
-        done = [run(binary(), *it.split(), "--api", api) for it in ("publish general hello", "room me")]
+        done = [run(BINARY, *it.split(), "--api", api) for it in ("publish general hello", "room me")]
         done.append(run(sys.executable, "-c", publish))
-        refused = [run(binary(), "status", "--api", it) for it in (api + "x", api.replace("sesame", "sesames"))]
+        refused = [run(BINARY, "status", "--api", it) for it in (api + "x", api.replace("sesame", "sesames"))]
     finally:
         nginx.terminate()
         nginx.wait()

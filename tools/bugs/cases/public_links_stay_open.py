@@ -9,16 +9,18 @@ rooms/src/driver/plan.rs never looks at the room's kind. Either refusing the cal
 import sys
 import time
 
-from harness import cluster, ledgerpost, need
+from ..drivers.cluster import cluster
+from ..drivers.programs import Done, ledgerpost
+from ..drivers.steps import CONTROL, need
 
-kind = "private" if "--control" in sys.argv else "public"
+kind = "private" if CONTROL else "public"
 
 with cluster("--nodes 3 --stores 3") as net:
 
-    def room(node, *words):
+    def room(node: str, *words: str) -> Done:
         return ledgerpost("room", "--dir", net.folder, "--node", node, *words)
 
-    def must(*words):
+    def must(*words: str) -> str:
         done = room(*words)
         need(done.returncode == 0, f"set-up: {words[1]}: {done.stderr}")
         return done.stdout.strip()

@@ -6,15 +6,18 @@ SQLite reports that as corruption. --control: no read fails.
 
 import subprocess
 import time
+from pathlib import Path
 
-from founded import network, ready
-from harness import binary, need
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, need
 
 FAILING = [None] * 4 if CONTROL else [None, "14..16", "20..25", "30..35"]
 
-with network() as net:
-    relays, readers = start(net, 3, 4)[3:], []
+with Network() as net:
+    relays, readers = net.start(3, 4)[3:], []
     for node in relays:
         ada, bob = Person(node, "ada"), Person(node, "bob")
         room = ada.room("Garden", bob)
@@ -28,10 +31,19 @@ with network() as net:
         if not when:
             node.start()
             continue
-        strace = ["strace", "-D", "-f", "-qq", "-o", node.home / "trace", "-P", node.data / "rooms.db"]
+        strace: list[str | Path] = [
+            "strace",
+            "-D",
+            "-f",
+            "-qq",
+            "-o",
+            node.home / "trace",
+            "-P",
+            node.data / "rooms.db",
+        ]
         strace += ["-etrace=pread64", f"-einject=pread64:error=EIO:when={when}"]
         with open(node.home / "log.txt", "a") as log:
-            node.child = subprocess.Popen([*strace, binary(), "node", "--config", node.config], stdout=log, stderr=log)
+            node.process = subprocess.Popen([*strace, BINARY, "node", "--config", node.config], stdout=log, stderr=log)
     ready(*relays)
     for ada in readers:
         ada.insist("me")

@@ -9,15 +9,16 @@ is replaced by an older backup, while `state.redb` stays. Nobody gives anything 
 import shutil
 import time
 
-from core_net import network
-from harness import each, fill
-from losses_net import CONTROL, TOPICS, copy, cut_segment, demand_no_hole
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy, cut_segment, demand_no_hole
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, each
 
-with network() as net:
+with Network(bootstraps=3) as net:
     first, *others = stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 48)
     time.sleep(8)
-    copy(first.data / "log", first.folder / "backup")
+    copy(first.data / "log", first.home / "backup")
     acked |= fill(stores, TOPICS, 48)
     time.sleep(0.5)
     each(lambda store: store.stop(), stores)
@@ -25,7 +26,7 @@ with network() as net:
         net.run("mark-stopped", "--config", first.config)
         first.power_cut()
     shutil.rmtree(first.data / "log")
-    copy(first.folder / "backup", first.data / "log")
+    copy(first.home / "backup", first.data / "log")
     for store in others:
         cut_segment(store)
     for store in stores:

@@ -6,12 +6,13 @@ stops and loses `rooms.db`, and she deletes the message. His client goes on from
 
 import os
 import sys
-from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
-from harness import cluster, need, within
-from suspects_drivers import CONTROL, Clock, Person, start
+from ..drivers.clocks import Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 SLOW = "--slow" in sys.argv
 
@@ -19,12 +20,13 @@ with TemporaryDirectory() as folder:
     clock, own = Clock(folder), Clock(folder, "own")
     with patch.dict(os.environ, clock.env), cluster("--nodes 5 --stores 3") as net:
         first, second = net.relays
-        ada, bob = Person(first, "ada"), Person(second, "bob")
+        ada, bob = Person(first, "ada", pace=BRISK, rate=UNLIMITED), Person(second, "bob", pace=BRISK, rate=UNLIMITED)
         room = ada.do("create", name="garden", kind="public")["room"]
         bob.do("join", link=ada.do("link", room=room)["link"])
-        cursor, shown = bob.do("me")["cursor"], set()
+        cursor = bob.do("me")["cursor"]
+        shown: set[str] = set()
 
-        def follow():
+        def follow() -> set[str]:
             global cursor
             news = bob.do("updates", after=cursor)
             cursor = news["cursor"]
@@ -38,11 +40,11 @@ with TemporaryDirectory() as folder:
         second.kill()
         if not SLOW:
             clock.set(0)
-        for path in Path(second.data).glob("rooms.db*"):
+        for path in second.data.glob("rooms.db*"):
             path.unlink()
         ada.do("delete", room=room, message=message)
-        start(second, own.env)
-        need(bob.texts(room) == [], "set-up: the page still has the message")
+        second.start(own.env)
+        need(bob.texts(room, limit=500) == [], "set-up: the page still has the message")
         own.set(3600 if SLOW else 0)
         within(15, lambda: not follow())
         print(f"15 s after the page lost it, updates has not told of {len(shown)} of 1 deletions")

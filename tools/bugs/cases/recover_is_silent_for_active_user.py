@@ -3,17 +3,18 @@
 --control: the user is revoked first.
 """
 
-from founded import network, run
-from harness import ledgerpost, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.programs import ledgerpost, run
+from ..drivers.steps import CONTROL, finish, within
 
-with network() as net:
-    home, *_ = start(net, 3)
+with Network() as net:
+    home, *_ = net.start(3)
     Person(home, "ada")
     if CONTROL:
         run("user", "revoke", "ada", "--config", home.config)
 
-    def said():
+    def said() -> str:
         done = ledgerpost("room", "--config", home.config, "recover", "ada")
         return (done.stdout + done.stderr).strip()
 

@@ -10,10 +10,11 @@ import os
 import sys
 import time
 
-from core_net import network
-from harness import fill, missing, need, within
+from ..drivers.history import fill, missing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, ["one", "two", "three"], 300)
     time.sleep(2)
@@ -26,17 +27,20 @@ with network() as net:
         os.truncate(segment, 4096)
         store.start()
     need(
-        within(40, lambda: all("refusing reads" in str(it.health()) for it in stores)),
+        within(40, lambda: all("refusing reads" in str(it.health()[1]) for it in stores)),
         "set-up: the stores do not refuse reads",
     )
-    for store in stores if "--control" in sys.argv else stores[:1]:
+    for store in stores if CONTROL else stores[:1]:
         store.stop()
         backups[store][0].write_bytes(backups[store][1])
         store.start()
-    held = lambda: [it.status().get("store", {}).get("log", {}).get("messages", 0) for it in stores]
+
+    def held() -> list[int]:
+        return [it.status().get("store", {}).get("log", {}).get("messages", 0) for it in stores]
+
     need(within(60, lambda: min(held()) >= len(acked)), "set-up: repair did not copy the messages")
     is_served = within(60, lambda: missing(stores, acked) == 0)
-    print("health:", stores[1].health())
+    print("health:", stores[1].health()[1])
     print(
         f"the logs hold {held()} of {len(acked)} messages, and pages are {'whole' if is_served else 'still refused after 60 s'}"
     )

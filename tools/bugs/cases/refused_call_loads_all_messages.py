@@ -12,19 +12,25 @@ import sys
 import time
 from pathlib import Path
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    ada, eve = Person(node, "ada"), Person(node, "eve")
+    ada, eve = Bot(node, "ada"), Bot(node, "eve")
     room = ada.do("create", name="Garden", kind="public")["room"]
     eve.do("join", link=ada.do("link", room=room)["link"])
     each(lambda _: eve.do("send", room=room, text=" " * 60_000), range(3000), threads=2)
-    peak = lambda: (
-        int(next(it for it in Path(f"/proc/{node.pid}/status").read_text().splitlines() if "VmHWM" in it).split()[1])
-        >> 10
-    )
+
+    def peak() -> int:
+        return (
+            int(
+                next(it for it in Path(f"/proc/{node.pid}/status").read_text().splitlines() if "VmHWM" in it).split()[1]
+            )
+            >> 10
+        )
+
     before, who, began = peak(), (ada if CONTROL else eve).account, time.monotonic()
     status, _ = eve.ask("remove", room=room, who=who)
     need(status == 403, f"set-up: the call got {status}")

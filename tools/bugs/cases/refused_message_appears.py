@@ -6,24 +6,28 @@ gets 403. Later Ada makes him a moderator again, and all are shown the refused m
 
 import time
 
-from founded import network
-from harness import each, need
-from leads_net import CONTROL, Person, cut, finish, heal, start
+from ..drivers.api import Json
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need
 
-with network() as net:
-    store, _, _, home = start(net, 3, 1)
+with Network() as net:
+    store, _, _, home = net.start(3, 1)
     ada, bob = Person(store, "ada"), Person(home, "bob")
     rooms = [ada.room(f"News {n}", bob, kind="announcements") for n in range(10)]
-    appoint = lambda role: [ada.do("set_role", room=room, who=bob.id, role=role) for room in rooms]
+
+    def appoint(role: str) -> list[Json]:
+        return [ada.do("set_role", room=room, who=bob.id, role=role) for room in rooms]
+
     appoint("moderator")
     time.sleep(5)
-    cut(net, [] if CONTROL else [home])
+    net.cut([] if CONTROL else [home])
     time.sleep(1)
     appoint("member")
     time.sleep(5)
-    heal(net)
+    net.heal()
 
-    def send(room):
+    def send(room: str) -> int:
         time.sleep(rooms.index(room) / 20)
         return bob.ask("send", room=room, text="refused", key="k")[0]
 

@@ -9,21 +9,21 @@ With --import Cy moves to that node instead. Her search and her partial page sho
 import sys
 import time
 
-from founded import network
-from harness import need
-from leads_net import CONTROL, Person, cut, finish, heal, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need
 
-with network() as net:
-    store, other, _, home = start(net, 3, 1, rtt="40ms")
+with Network() as net:
+    store, other, _, home = net.start(3, 1, rtt="40ms")
     ada, bob, cy, moved = Person(store, "ada"), Person(home, "bob"), Person(other, "cy"), Person(home, "cy")
     room = ada.room("Garden", bob, cy)
     secret = ada.do("send", room=room, text="secret")["id"]
     time.sleep(1)
     if not CONTROL:
-        cut(net, [home])
+        net.cut([home])
         time.sleep(1)
         need(bob.ask("send", room=room, text="bye")[0] == 503, "set-up: the send did not fail")
-        heal(net)
+        net.heal()
     bob.do("leave", room=room)
     time.sleep(2)
     for number in range(3):

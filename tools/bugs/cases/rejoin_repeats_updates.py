@@ -8,19 +8,21 @@ With --control the phone sleeps on.
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, bob = Person(here, "ada"), Person(there, "bob")
+    ada, bob = Person(here, "ada", rate=UNLIMITED), Person(there, "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)
     phone = laptop = bob.do("me")["cursor"]
-    texts, rebuilt = [], False
+    rebuilt = False
+    texts: list[str] = []
 
-    def follow():
+    def follow() -> list[str]:
         global laptop, rebuilt
         news = bob.do("updates", after=laptop)
         laptop, rebuilt = news["cursor"], rebuilt or news["rebuilt"]

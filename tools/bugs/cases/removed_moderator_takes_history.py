@@ -10,19 +10,24 @@ With --control Bob is made a plain member, and is not removed.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 REMOVALS = 80
 
 with cluster("--nodes 6 --stores 3") as net:
     one, two, three = net.relays
-    ada, bob, cy = Person(one, "ada"), Person(two, "bob"), Person(three, "cy")
+    ada, bob, cy = (
+        Person(one, "ada", rate=UNLIMITED),
+        Person(two, "bob", rate=UNLIMITED),
+        Person(three, "cy", rate=UNLIMITED),
+    )
     room = ada.do("create", name="Garden", kind="private")["room"]
     ada.do("invite", room=room, who=bob.id)
     bob.accept(room)
     ada.do("set_role", room=room, who=bob.id, role="moderator")
-    guests = [Person(two, f"guest{n}").id for n in range(REMOVALS)]
+    guests = [Person(two, f"guest{n}", rate=UNLIMITED).id for n in range(REMOVALS)]
     for guest in guests:
         bob.do("invite", room=room, who=guest)
     sent = []
@@ -35,11 +40,11 @@ with cluster("--nodes 6 --stores 3") as net:
         ada.do("set_role", room=room, who=bob.id, role="member")
     else:
         ada.do("remove", room=room, who=bob.id)
-    need(ada.texts(room) == sent, "set-up: Ada lacks her own messages")
+    need(ada.all_texts(room) == sent, "set-up: Ada lacks her own messages")
     ada.do("invite", room=room, who=cy.id)
     cy.accept(room)
     time.sleep(15)
-    lacks = len(set(sent) - set(cy.texts(room)))
+    lacks = len(set(sent) - set(cy.all_texts(room)))
     print(f"search says complete={cy.do('search', text='message')['complete']}")
 print(f"missing_for_a_newcomer={lacks} of {len(sent)}")
 sys.exit(lacks > 0)

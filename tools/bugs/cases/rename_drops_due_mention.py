@@ -7,21 +7,22 @@ no longer counts the unread mention. With --control he keeps his name.
 import sys
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from chat_rooms import CONTROL, Person
-from clients_net import background
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, background, need, within
 
-status, answers = 503, []
+status = 503
+answers: list[int] = []
 
 
 class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
+    def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
         answers.append(answer := status)
         self.send_response(answer)
         self.end_headers()
 
-    def log_message(self, *_):
+    def log_message(self, *_: object) -> None:
         pass
 
 
@@ -29,7 +30,7 @@ server = ThreadingHTTPServer(("127.0.0.1", 0), Receiver)
 background(server.serve_forever)
 flags = '--set ledger.allowances=false --set api.notifications.allowed_networks=["127.0.0.1/32"]'
 with cluster(f"--nodes 3 --stores 3 {flags}") as net:
-    ada, bob = Person(net.nodes[0], "ada"), Person(net.nodes[1], "bob")
+    ada, bob = Person(net.nodes[0], "ada", rate=UNLIMITED), Person(net.nodes[1], "bob", rate=UNLIMITED)
     room = ada.do("create", name="Office")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")

@@ -4,22 +4,22 @@ The admin `ops` has a room under release 3d626c98, and has once revoked a user. 
 The file cannot tell her from an early user who was revoked, so she is refused, across a restart, and told how to get her rooms.
 """
 
-from pathlib import Path
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, need
 
-from founded import network, ready
-from harness import need
-from leads_net import CONTROL, Person, finish, old_relay, start
-
-with network() as net:
-    start(net, 3)
-    home = old_relay(net, edit=lambda text: text.replace("\n[api]\n", '\n[api]\nadmin_name = "ops"\n'))
-    admin, config = Person(home, "ops", home.token), Path(home.config)
+with Network() as net:
+    net.start(3)
+    home = net.old_relay(edit=lambda text: text.replace("\n[api]\n", '\n[api]\nadmin_name = "ops"\n'))
+    admin, config = Person(home, "ops", home.token), home.config
     admin.room("Garden")
     Person(home, "eve")
     need(CONTROL or 200 <= home.call("DELETE", "/v1/users/eve")[0] < 300, "set-up: the user was not revoked")
     home.stop()
     config.write_text(config.read_text().replace('"ops"', '"root"'))
-    home.program = None
+    home.program = BINARY
     home.start()
     ready(home)
     if not CONTROL:

@@ -3,6 +3,6 @@
 --control: nobody is renamed.
 """
 
-from pages import run_steps
+from ..drivers.pages import run_steps
 
 run_steps(__file__)

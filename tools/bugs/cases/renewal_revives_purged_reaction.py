@@ -7,23 +7,30 @@ It wakes after half of the retention, which is 40 s, and the reaction is back fo
 import os
 import signal
 import time
+from typing import Any
 
-from chat_rooms import CONTROL, Person, restart
-from harness import cluster, need, within
-from leads_net import finish
+from ..drivers.api import Json
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, finish, need, within
 
 with cluster("--nodes 6 --stores 3 --set store.retention=40s") as net:
-    ada, bob, cy = (Person(node, name) for node, name in zip(net.relays, ("ada", "bob", "cy")))
+    ada, bob, cy = (Person(node, name, rate=UNLIMITED) for node, name in zip(net.relays, ("ada", "bob", "cy")))
     room = ada.do("create", name="Garden")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)
     cy.do("join", link=link)
-    send = lambda: bob.do("send", room=room, text="vote here", key="k")["id"]
-    reactions = lambda: [emoji for it in ada.history(room) for emoji in it.get("reactions") or []]
+
+    def send() -> Any:
+        return bob.do("send", room=room, text="vote here", key="k")["id"]
+
+    def reactions() -> list[Json]:
+        return [emoji for it in ada.messages(room) for emoji in it.get("reactions") or []]
+
     cy.do("react", room=room, message=send(), emoji="💩")
     began = time.monotonic()
     need(within(5, reactions), "set-up: the reaction did not come")
-    restart(bob.node)
+    bob.node.restart()
     if not CONTROL:
         send()
     time.sleep(2)
@@ -34,6 +41,6 @@ with cluster("--nodes 6 --stores 3 --set store.retention=40s") as net:
     time.sleep(max(0, began + 22 - time.monotonic()))
     os.kill(cy.node.pid, signal.SIGCONT)
     time.sleep(10)
-    need(ada.texts(room), "set-up: the message has expired")
+    need(ada.all_texts(room), "set-up: the message has expired")
     back = reactions()
     finish(not back, f"{len(back)} purged reactions are back")

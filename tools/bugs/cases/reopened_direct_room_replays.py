@@ -6,18 +6,25 @@ IRC must show each message once, and no old one as a live line. But the talk com
 import collections
 import sys
 import time
+from collections import Counter
 
-from harness import cluster, need, within
-from suspects_drivers import CONTROL, Irc, Person
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
-    ada, bob = Person(net.relays[0], "ada"), Person(net.relays[1], "bob")
+    ada, bob = (
+        Person(net.relays[0], "ada", pace=BRISK, rate=UNLIMITED),
+        Person(net.relays[1], "bob", pace=BRISK, rate=UNLIMITED),
+    )
     room = ada.do("direct", who=bob.id)["room"]
     bob.do("accept", invitation=bob.invitation(room))
-    irc = Irc(bob.node, bob.link.token)
-    shown = lambda: collections.Counter(
-        it.rsplit(":", 1)[1] for it in irc.lines if " PRIVMSG " in it and "batch=" not in it
-    )
+    irc = IrcReader(bob, "batch message-tags server-time draft/chathistory standard-replies")
+
+    def shown() -> Counter[str]:
+        return collections.Counter(it.text for it in irc.lines if it.verb == "PRIVMSG" and "batch" not in it.tags)
+
     time.sleep(1)
     for n in range(20):
         (bob if n % 4 == 3 else ada).do("send", room=room, text=f"line {n}")

@@ -4,19 +4,21 @@ The client goes on from its cursor. A message may come again only in an answer t
 --control keeps the file."""
 
 import sys
-from pathlib import Path
 
-from harness import cluster, each, need, within
-from suspects_drivers import CONTROL, Person, start
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, each, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     first, second = net.relays
-    ada, bob = Person(first, "ada"), Person(second, "bob")
+    ada, bob = Person(first, "ada", pace=BRISK, rate=UNLIMITED), Person(second, "bob", pace=BRISK, rate=UNLIMITED)
     room = ada.do("create", name="garden", kind="public")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
-    cursor, had, repeats = bob.do("me")["cursor"], set(), []
+    cursor = bob.do("me")["cursor"]
+    repeats: list[str] = []
+    had: set[str] = set()
 
-    def follow():
+    def follow() -> bool:
         global cursor
         news = bob.do("updates", after=cursor)
         cursor, ids = news["cursor"], {it["id"] for it in news["messages"]}
@@ -27,9 +29,9 @@ with cluster("--nodes 5 --stores 3") as net:
     each(lambda number: ada.do("send", room=room, text=f"hello {number}", key="k"), range(700), threads=8)
     need(within(20, follow), "set-up: the messages did not come")
     second.kill()
-    for path in [] if CONTROL else Path(second.data).glob("rooms.db*"):
+    for path in [] if CONTROL else second.data.glob("rooms.db*"):
         path.unlink()
-    start(second)
+    second.start()
     need(within(30, follow), "set-up: updates did not end")
     print(f"{len(repeats)} of 700 messages came again in answers that do not say rebuilt")
     sys.exit(bool(repeats))

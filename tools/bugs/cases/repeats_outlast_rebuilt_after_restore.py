@@ -6,8 +6,9 @@ The client goes on from its cursor. A message may come again only in an answer t
 import time
 from pathlib import Path
 
-from harness import cluster, each, need, within
-from leads_net import CONTROL, Person, finish
+from ..drivers.cluster import cluster
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need, within
 
 COUNT = 1200
 
@@ -15,14 +16,19 @@ with cluster("--nodes 5 --stores 3") as net:
     first, second = net.relays
     ada, bob = Person(first, "ada"), Person(second, "bob")
     room = ada.room("Garden", bob, kind="public")
-    files = lambda: list(Path(second.data).glob("rooms.db*"))
+
+    def files() -> list[Path]:
+        return list(second.data.glob("rooms.db*"))
+
     time.sleep(2)
     second.kill()
     backup = {path: path.read_bytes() for path in files()}
     second.start()
-    cursor, had, repeats = bob.do("me")["cursor"], set(), []
+    cursor = bob.do("me")["cursor"]
+    repeats: list[str] = []
+    had: set[str] = set()
 
-    def follow():
+    def follow() -> bool:
         global cursor
         news = bob.do("updates", after=cursor)
         cursor, ids = news["cursor"], {it["id"] for it in news["messages"]}

@@ -9,18 +9,16 @@ of the backup on a new machine, the leaked token manages users again.
 
 import json
 import shutil
-import sys
 import time
 
-from operator_rooms import back_up, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.backups import back_up
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-CONTROL = "--control" in sys.argv
-
-with network() as net:
-    stores(net)
-    home = node(net, "home")
-    need(within(40, home.ready), "the relay did not become ready")
+with OperatedNetwork() as net:
+    net.stores()
+    home = net.node("home")
+    assume(within(40, home.ready), "the relay did not become ready")
     leaked = home.token
     home.stop()
     copy = back_up(home, "backup")
@@ -29,21 +27,21 @@ with network() as net:
         shutil.rmtree(home.data)
     (home.home / "admin.token").unlink()
     home.start()
-    need(within(40, home.ready), "the node did not come back")
+    assume(within(40, home.ready), "the node did not come back")
     home.token = (home.home / "admin.token").read_text().strip()
-    need(home.call("GET", "/v1/users", token=leaked)[0] == 401, "the token was not replaced")
+    assume(home.call("GET", "/v1/users", token=leaked)[0] == 401, "the token was not replaced")
     time.sleep(5)
     say("replaced; health:", home.health(), "revocations owed:", home.status()["revocations_owed"])
-    need(not home.status()["revocations_owed"], "the node still owes the network a revocation")
+    assume(not home.status()["revocations_owed"], "the node still owes the network a revocation")
 
     home.stop()
     shutil.rmtree(home.home)
     home.home = shutil.copytree(copy, net.folder / "new-machine")
     home.config, home.data = home.home / "node.toml", home.home / "data"
     home.start()
-    need(within(40, home.ready), "the restored node did not become ready")
+    assume(within(40, home.ready), "the restored node did not become ready")
     time.sleep(5)
     status, _ = home.call(
         "POST", "/v1/users", json.dumps({"name": "thief"}), {"Content-Type": "application/json"}, token=leaked
     )
-    verdict(status != 401, f"after the restore, adding a user with the replaced admin token gets {status}")
+    finish(status == 401, f"after the restore, adding a user with the replaced admin token gets {status}")

@@ -10,17 +10,18 @@ import shutil
 import sys
 import time
 
-from core_net import network
-from harness import fill, missing, need, within
-from losses_net import CONTROL, TOPICS, copy, cut_segment, start_refusing
+from ..drivers.history import fill, missing
+from ..drivers.losses import TOPICS, copy, cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
+with Network(bootstraps=3) as net:
     first, *_ = stores = net.grow(*["1GB"] * 3)
     acked = fill(stores, TOPICS, 96)
     time.sleep(3)
     for store in stores:
         store.stop()
-    copy(first.data / "log", first.folder / "backup")
+    copy(first.data / "log", first.home / "backup")
     for store in stores:
         cut_segment(store)
     start_refusing(stores)
@@ -29,9 +30,12 @@ with network() as net:
     time.sleep(3)
     first.stop()
     shutil.rmtree(first.data / "log")
-    copy(first.folder / "backup", first.data / "log")
+    copy(first.home / "backup", first.data / "log")
     first.start()
-    held = lambda: [it.status().get("store", {}).get("log", {}).get("messages", 0) for it in stores]
+
+    def held() -> list[int]:
+        return [it.status().get("store", {}).get("log", {}).get("messages", 0) for it in stores]
+
     need(within(60, lambda: min(held()) >= len(acked)), "set-up: repair did not copy the messages")
     is_served = within(40, lambda: missing(stores, acked) == 0)
     print(f"the logs hold {held()} of {len(acked)} messages, and pages are", "whole" if is_served else "still refused")

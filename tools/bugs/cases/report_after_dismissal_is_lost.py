@@ -6,16 +6,22 @@ report is the same record as the dismissed one, so no moderator ever sees it. No
 --control: another member makes the second report.
 """
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from typing import Any
+
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 3 --stores 3") as net:
-    ada, bob, cy, troll = (Person(net.nodes[0], name) for name in ["ada", "bob", "cy", "troll"])
+    ada, bob, cy, troll = (Person(net.nodes[0], name, rate=UNLIMITED) for name in ["ada", "bob", "cy", "troll"])
     room = ada.do("create_community", name="Garden")["room"]
     for member in (bob, cy, troll):
         member.do("join", link=ada.do("link", room=room)["link"])
     about = {"room": room, "message": troll.do("send", room=room, text="harmless")["id"]}
-    reports = lambda: ada.do("reports", room=room)["reports"]
+
+    def reports() -> Any:
+        return ada.do("reports", room=room)["reports"]
+
     bob.do("report", **about)
     need(within(20, reports), "set-up: the first report did not come")
     ada.do("dismiss", **about)

@@ -7,15 +7,16 @@ the edit's topic before the message's. Ada polls only once all is read. Her page
 --control only stops and starts the node.
 """
 
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_rooms import User, back_up, confirm, need, node, restore, stores, verdict
-from ops import network, within
+from ..drivers.backups import back_up, confirm, restore
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    a, b, _ = stores(net)
+with OperatedNetwork() as net:
+    a, b = net.stores()[:2]
     bob, cy = User(a, "admin", a.token), User(b, "cy")
     room = bob.do("create", name="Garden", kind="private")["room"]
     link = bob.do("link", room=room)["link"]
@@ -25,8 +26,8 @@ with network() as net:
     message = bob.do("send", room=room, text="We meet at six")["id"]
     time.sleep(65)
 
-    relay = node(net, "relay")
-    need(within(30, relay.ready), "the relay is not ready")
+    relay = net.node("relay")
+    assume(within(30, relay.ready), "the relay is not ready")
     ada = User(relay, "ada")
     ada.do("me")
     relay.stop()
@@ -35,19 +36,19 @@ with network() as net:
     ada.do("join", link=link)
     bob.do("remove", room=room, who=cy.do("me")["account"])
     time.sleep(2)
-    need(ada.texts(room)[-1] == "We meet at six", "Ada lacks the message")
+    assume(ada.texts(room, limit=100)[-1] == "We meet at six", "Ada lacks the message")
     cursor = ada.do("me")["cursor"]
     relay.stop()
     bob.do("edit", room=room, message=message, text="We meet at nine")
-    if "--control" not in sys.argv:
+    if not CONTROL:
         restore(relay, backup)
     confirm(relay.start())
     ada.caught_up()
-    need(ada.texts(room)[-1] == "We meet at nine", "her page lacks the edit")
+    assume(ada.texts(room, limit=100)[-1] == "We meet at nine", "her page lacks the edit")
     told, rebuilt = [], False
     for _ in range(20):
         answer = ada.do("updates", after=cursor)
         cursor, rebuilt = answer["cursor"], rebuilt or answer["rebuilt"]
         told += [it["text"] for it in answer["edited"] + answer["messages"] if it["id"] == message]
         time.sleep(0.5)
-    verdict(not told and not rebuilt, f"`updates` told of {told}; rebuilt: {rebuilt}")
+    finish(told or rebuilt, f"`updates` told of {told}; rebuilt: {rebuilt}")

@@ -6,13 +6,14 @@ As older_export_puts_moderator_out, but the new node is cut off at the import, a
 
 import time
 
-from founded import network, ready
-from harness import need, within
-from leads_net import CONTROL, Person, cut, finish, heal, old_relay, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    *_, new = start(net, 3, 1)
-    home = old_relay(net)
+with Network() as net:
+    *_, new = net.start(3, 1)
+    home = net.old_relay()
     ada, bob = Person(home, "ada"), Person(home, "bob")
     export = bob.do("export")["account"]
     room = ada.room("Garden", bob)
@@ -24,14 +25,14 @@ with network() as net:
     home.stop()
     bob = Person(new, "bob")
     need(within(30, lambda: not bob.do("me")["catching_up"]), "set-up: he never caught up")
-    cut(net, [new])
+    net.cut([new])
     time.sleep(3)
     bob.do("import", account=export)
     if not CONTROL:
         new.stop()
         new.start()
         time.sleep(2)
-    heal(net)
+    net.heal()
     ready(new)
     time.sleep(4)
     status = bob.insist("send", room=room, text="still here")[0]

@@ -6,40 +6,42 @@ It shows in about half of the runs. With --control the relay is not restarted.""
 
 import collections
 import shutil
-import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_rooms import User, need, stores, verdict
-from ops import network, within
-from room import enter, fill_up, sh, small_disk
+from ..drivers.disks import fill_up, small_disk
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.programs import sh
+from ..drivers.steps import CONTROL, assume, finish, need_own_namespaces, within
 
-enter()
-with network() as net:
-    stores(net)
+need_own_namespaces()
+with OperatedNetwork() as net:
+    net.stores()
     net.invite("home")
     (net.folder / "home").mkdir()
     small_disk(net.folder / "home", "64m")
     home = net.join("home", "home", None).start()
     try:
-        need(within(30, home.ready), "the relay did not start")
+        assume(within(30, home.ready), "the relay did not start")
         users = [User(home, f"user{n}") for n in range(1200)]
         list(ThreadPoolExecutor(8).map(lambda it: it.do("me"), users))
         ada = users[0]
         room = ada.do("create", name="Garden", kind="public")["room"]
         time.sleep(3)
         home.stop()
-        need(within(30, home.start().ready), "the relay did not come back")
+        assume(within(30, home.start().ready), "the relay did not come back")
         ada.do("rename", name="Ada")
         time.sleep(3)
         fill_up(home.home, 400 << 10)
         ada.do("send", room=room, text="hello")
-        if "--control" not in sys.argv:
+        if not CONTROL:
             home.stop()
-            need(within(30, home.start().ready), "the relay did not come back")
+            assume(within(30, home.start().ready), "the relay did not come back")
         print("rename:", users[1].ask("rename", name="Bob")[0])
         time.sleep(3)
-        answers = collections.Counter()
+        answers: Counter[tuple[str, int]] = collections.Counter()
         for _ in range(20):
             answers.update([("messages", ada.ask("messages", room=room)[0]), ("export", ada.ask("export")[0])])
             time.sleep(0.5)
@@ -50,7 +52,7 @@ with network() as net:
             (home.home / "accounts.db").stat().st_size >> 10,
         )
     finally:
-        home.kill()
+        home.crash()
         sh(f"umount {home.home}")
 refused = sum(count for (_, status), count in answers.items() if status != 200)
-verdict(refused, f"{refused} of 40 reads by another user were refused")
+finish(not refused, f"{refused} of 40 reads by another user were refused")

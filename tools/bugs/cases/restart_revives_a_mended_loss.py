@@ -11,16 +11,18 @@ import shutil
 import sys
 import time
 
-from core_net import network, ready
-from harness import each, fill, need, within
-from losses_net import CONTROL, TOPICS, copy
+from ..drivers.history import fill
+from ..drivers.losses import TOPICS, copy
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, each, need, within
 
-with network(("store", 'retention = "10s"')) as net:
+with Network(("store", 'retention = "10s"'), bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
     fill(stores, TOPICS, 48)
     for store in stores:
         store.stop()
-        copy(store.data, store.folder / "backup")
+        copy(store.data, store.home / "backup")
         store.start()
     ready(*stores)
     fill(stores, TOPICS, 48)
@@ -29,7 +31,7 @@ with network(("store", 'retention = "10s"')) as net:
         store.stop()
         if "--restore" in sys.argv:
             shutil.rmtree(store.data)
-            copy(store.folder / "backup", store.data)
+            copy(store.home / "backup", store.data)
         else:
             shutil.rmtree(store.data / "log")
         store.start()
@@ -42,6 +44,6 @@ with network(("store", 'retention = "10s"')) as net:
     for store in stores:
         store.start()
     is_served = within(30, lambda: all(it.ready() for it in stores) and stores[0].page("one")[0] == 200)
-    refusing = sum("refusing reads" in str(it.health()) for it in stores)
+    refusing = sum("refusing reads" in str(it.health()[1]) for it in stores)
     print("pages are served" if is_served else f"{refusing} of 3 stores refuse reads after a clean restart")
     sys.exit(not is_served)

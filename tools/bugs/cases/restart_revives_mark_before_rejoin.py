@@ -9,12 +9,13 @@ With --removed Ada removes him. With --control he had marked nothing before he w
 import sys
 import time
 
-from chat_rooms import CONTROL, Person, restart
-from harness import cluster
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 5 --stores 3") as net:
     node = net.relays[0]
-    ada, bob = Person(node, "ada"), Person(node, "bob")
+    ada, bob = Person(node, "ada", rate=UNLIMITED), Person(node, "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)
@@ -26,13 +27,13 @@ with cluster("--nodes 5 --stores 3") as net:
         ada.do("send", room=room, text=str(n))
     bob.do("join", link=link)
 
-    def counts():
-        bob.texts(room)
+    def counts() -> tuple[int, int]:
+        bob.all_texts(room)
         return next((it["read"], it["unread"]) for it in bob.do("me")["rooms"])
 
     time.sleep(3)
     before = counts()
-    restart(node)
+    node.restart()
     after = counts()
     print(f"(mark, unread) before the restart: {before}; after it: {after}")
 sys.exit(after[1] != before[1])

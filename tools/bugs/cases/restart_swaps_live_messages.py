@@ -12,23 +12,25 @@ import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 
-from core_net import network
-from harness import each, need, within
-
-
-def block(node, others):
-    (node.folder / "blocked").write_text("".join(f"{it.address}\n" for it in others))
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.steps import CONTROL, each, need, within
 
 
-def send(topics, text):
-    def one(topic):
-        return within(20, lambda: writer.publish(topic, text, **{"Idempotency-Key": text})[0] == 201)
+def block(node: Node, others: Sequence[Node]) -> None:
+    (node.home / "blocked").write_text("".join(f"{it.address}\n" for it in others))
+
+
+def send(topics: Sequence[str], text: str) -> None:
+    def one(topic: str) -> bool:
+        return within(20, lambda: writer.publish(topic, text, key=text)[0] == 201)
 
     need(all(each(one, topics)), "set-up: a publish was refused")
 
 
-def trial(store):
+def trial(store: Node) -> list[str]:
     topics = [f"{store.name}-{n}" for n in range(16)]
     streams = [reader.listen(topic) for topic in topics]
     send(topics, "0")
@@ -38,10 +40,10 @@ def trial(store):
     cut = time.monotonic()
     time.sleep(0.1)
     send(topics, "1")
-    if "--control" not in sys.argv:
+    if not CONTROL:
         writer.stop(signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM)
         if "--wipe" in sys.argv:
-            shutil.rmtree(writer.folder / "data")
+            shutil.rmtree(writer.home / "data")
         writer.start()
     block(writer, [])
     send(topics, "2")
@@ -52,7 +54,7 @@ def trial(store):
     return ["".join(message["text"] for message in it) for it in streams]
 
 
-with network(("impairment", 'blocked = "blocked"'), ("impairment", 'rtt = "40ms"')) as net:
+with Network(("impairment", 'blocked = "blocked"'), ("impairment", 'rtt = "40ms"'), bootstraps=3) as net:
     *stores, writer, reader = net.grow(*["20GB"] * 5, None, None)
     time.sleep(4)
     orders = Counter(order for store in stores for order in trial(store))

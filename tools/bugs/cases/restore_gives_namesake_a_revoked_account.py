@@ -6,38 +6,39 @@ With --control he adds him once the node is ready.
 """
 
 import signal
-import sys
 import time
 
-from operator_rooms import User, back_up, confirm, need, node, restore, stores, verdict
-from ops import network, within
+from ..drivers.backups import back_up, confirm, restore
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    others = stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    others = net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     bob = User(relay, "bob")
     room = bob.do("create", name="Private", kind="private")["room"]
     bob.do("send", room=room, text="for the first Bob only")
-    need(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
+    assume(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
     time.sleep(3)
     relay.stop()
     restore(relay, back_up(relay, "backup"), empty_data=True)
 
-    def add():
+    def add() -> User:
         done = relay.cli("user", "add", "bob")
-        need(done.returncode == 0, f"no second Bob: {done.stderr}")
+        assume(done.returncode == 0, f"no second Bob: {done.stderr}")
         return User(relay, "bob", done.stdout.strip())
 
     for it in others:
         it.child.send_signal(signal.SIGSTOP)
     relay.start()
-    need(within(20, lambda: relay.cli("user", "list").returncode == 0), "the node did not start")
-    second = None if "--control" in sys.argv else add()
+    assume(within(20, lambda: relay.cli("user", "list").returncode == 0), "the node did not start")
+    second = None if CONTROL else add()
     for it in others:
         it.child.send_signal(signal.SIGCONT)
-    need(within(60, lambda: relay.publish("t", "x")[0] == 201), "the node did not come back")
+    assume(within(60, lambda: relay.publish("t", "x")[0] == 201), "the node did not come back")
     second = second or add()
     confirm(relay)
-    texts = second.texts(room) if second.caught_up()["rooms"] else []
-    verdict(texts, f"the second Bob reads {texts}")
+    texts = second.texts(room, limit=100) if second.caught_up()["rooms"] else []
+    finish(not texts, f"the second Bob reads {texts}")

@@ -6,35 +6,37 @@ onto whatever file then has the name. The operator copies a backup in, and start
 --control: the journal is deleted at the restore.
 """
 
-import os
 import shutil
 import sqlite3
-import sys
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
-from operator_rooms import User, need, stores, verdict
-from ops import BINARY, network, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.programs import BINARY, old_release
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     net.invite("home")
     home = net.join("home", "home", None)
-    home.binary = os.environ["LEDGERPOST_OLD"]
+    home.program = old_release()
     file, journal, backup = home.home / "accounts.db", home.home / "accounts.db-journal", net.folder / "backup.db"
 
-    def start():
-        need(within(60, home.start().ready), "the node did not start")
+    def start() -> None:
+        assume(within(60, home.start().ready), "the node did not start")
 
-    def people(prefix, count):
+    def people(prefix: str, count: int) -> dict[User, str]:
         return {it: it.do("me")["account"] for it in (User(home, f"{prefix}{n}") for n in range(count))}
 
-    def is_hot():
+    def is_hot() -> bool:
         with suppress(OSError), open(journal, "rb") as it:
             return it.read(4) == bytes.fromhex("d9d505f9")
+        return False
 
-    def rename(user):
+    def rename(user: User) -> None:
         while user.ask("rename", name=f"Ada {time.time()}")[0]:
             time.sleep(0.01)
 
@@ -47,24 +49,29 @@ with network() as net:
     for user in old:
         threading.Thread(target=rename, args=[user], daemon=True).start()
         within(5, is_hot, step=0)
-        home.kill()
+        home.crash()
         if is_hot():
             break
         start()
-    need(is_hot(), "no kill fell into a commit")
+    assume(is_hot(), "no kill fell into a commit")
 
     shutil.copy2(backup, file)
-    if "--control" in sys.argv:
+    if CONTROL:
         journal.unlink()
-    home.binary = BINARY
+    home.program = BINARY
     start()
-    lost = lambda: sum(user.ask("me")[1].get("account") != account for user, account in old.items())
+
+    def lost() -> int:
+        return sum(user.ask("me")[1].get("account") != account for user, account in old.items())
+
     count = 0 if within(30, lambda: not lost(), 1) else lost()
-    home.kill()
+    home.crash()
     check = "ok"
     if file.read_bytes().startswith(b"SQLite"):
         # A copy, or this check would play the journal itself.
-        check, file = "malformed", shutil.copy(file, net.folder / "checked.db")
+        check, file = "malformed", Path(shutil.copy(file, net.folder / "checked.db"))
         with suppress(sqlite3.DatabaseError):
             check = " ".join(sqlite3.connect(file).execute("PRAGMA integrity_check").fetchone()[0].split())[:100]
-    verdict(count or check != "ok", f"{count} of {len(old)} users did not get their account, and the file is: {check}")
+    finish(
+        not count and check == "ok", f"{count} of {len(old)} users did not get their account, and the file is: {check}"
+    )

@@ -18,34 +18,38 @@ import sys
 import time
 from contextlib import closing
 
-from operator_rooms import User, back_up, confirm, need, stores, verdict
-from ops import BINARY, network, say, within
+from ..drivers.backups import back_up, confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.programs import BINARY, old_release
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, b, _ = stores(net)
+with OperatedNetwork() as net:
+    a, b, _ = net.stores()
     net.invite("relay")
     relay = net.join("relay", "relay", None)
-    relay.binary = os.environ["LEDGERPOST_OLD"] if "--old" in sys.argv else BINARY
+    relay.program = old_release() if "--old" in sys.argv else BINARY
     relay.start()
-    need(within(30, relay.ready), "the relay is not ready")
+    assume(within(30, relay.ready), "the relay is not ready")
     ada, bob, cy = User(relay, "ada"), User(a, "bob"), User(b, "cy")
     room = ada.do("create", name="Garden", kind="public")["room"]
-    link, sent = ada.do("link", room=room)["link"], []
+    link = ada.do("link", room=room)["link"]
+    sent: list[str] = []
     for member in (bob, cy):
         member.do("join", link=link)
 
-    def send(count):
+    def send(count: int) -> None:
         for _ in range(count):
             sent.append(f"message {len(sent)}")
             bob.do("send", room=room, text=sent[-1], key=sent[-1])
-        need(within(15, lambda: ada.texts(room) == sent), "Ada lacks messages before any fault")
+        assume(within(15, lambda: ada.texts(room, limit=100) == sent), "Ada lacks messages before any fault")
 
     send(3)
     if "--live" in sys.argv:
 
-        def checkpoint():
+        def checkpoint() -> None:
             with closing(sqlite3.connect(relay.data / "rooms.db")) as database:
-                need(
+                assume(
                     within(10, lambda: len(set(database.execute("PRAGMA wal_checkpoint").fetchone()[1:])) == 1),
                     "no checkpoint",
                 )
@@ -68,11 +72,11 @@ with network() as net:
     send(0)
     time.sleep(15)
     send(0)
-    relay.kill()
-    relay.binary = BINARY
+    relay.crash()
+    relay.program = BINARY
 
     shutil.copytree(backup, relay.home, dirs_exist_ok=True)
-    if "--control" in sys.argv:
+    if CONTROL:
         for left in relay.data.glob("rooms.db-*"):
             left.unlink()
     relay.start()
@@ -84,11 +88,11 @@ with network() as net:
     status, page = ada.ask("messages", room=room, limit=100)
     say("health:", relay.health())
     if status != 200:
-        verdict(True, f"after the restore, `messages` gets {status} {page}")
+        finish(False, f"after the restore, `messages` gets {status} {page}")
     ada.do("remove", room=room, who=bob.do("me")["account"])
     time.sleep(6)
-    here, there = len(page["messages"]), len(cy.texts(room))
-    verdict(
-        min(here, there) < len(sent),
+    here, there = len(page["messages"]), len(cy.texts(room, limit=100))
+    finish(
+        min(here, there) >= len(sent),
         f"of {len(sent)} acknowledged messages the restored node shows {here}; after its removal of Bob, another node shows {there}",
     )

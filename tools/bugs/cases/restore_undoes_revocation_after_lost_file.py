@@ -6,33 +6,35 @@ import json
 import sys
 import time
 
-from operator_rooms import User, back_up, need, node, restore, stores, verdict
-from ops import network, say, within
+from ..drivers.backups import back_up, restore
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
 cases = [it for it in ("user", "link") if it in sys.argv] or ["user", "link"]
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     revived = []
     for case in cases:
-        relay = node(net, f"relay-{case}")
-        need(within(30, relay.ready), "the relay is not ready")
+        relay = net.node(f"relay-{case}")
+        assume(within(30, relay.ready), "the relay is not ready")
         admin, mallory = User(relay, "admin", relay.token), User(relay, "mallory")
         mallory.do("me")
         code = admin.do("sign_up_link", uses=20)["code"]
         relay.stop()
         backup = back_up(relay, f"backup-{case}")
-        if "--control" not in sys.argv:
+        if not CONTROL:
             (relay.home / "users.db").unlink()
-        need(within(30, relay.start().ready), "the relay did not come back")
+        assume(within(30, relay.start().ready), "the relay did not come back")
         if case == "link":
             admin.do("close_sign_ups")
         else:
             done = relay.cli("user", "revoke", "mallory")
-            need(done.returncode == 0 and "warning" not in done.stderr, f"user revoke: {done.stderr}")
+            assume(done.returncode == 0 and "warning" not in done.stderr, f"user revoke: {done.stderr}")
         time.sleep(2)
         relay.stop()
         restore(relay, backup)
-        need(within(30, relay.start().ready), "the relay did not come back from the restore")
+        assume(within(30, relay.start().ready), "the relay did not come back from the restore")
         time.sleep(5)
         if case == "link":
             status, _ = relay.call("POST", "/v1/chat/sign_up", json.dumps({"code": code, "name": "Eve"}))
@@ -40,4 +42,4 @@ with network() as net:
             status, _ = mallory.ask("export")
         say(case, "gets", status)
         revived += [case] * (status == 200)
-    verdict(revived, f"working again after the restore: {revived}")
+    finish(not revived, f"working again after the restore: {revived}")

@@ -7,32 +7,35 @@ soft limit of 0", until the two meet. No request is refused.
 --control keeps the disk.
 """
 
+import asyncio
+import shutil
 import sys
+from typing import Any
 
-from harness import need
-from net import each, main, network, sleep
+from ..drivers.sessions import session, together
+from ..drivers.steps import CONTROL, need
 
 
-async def run():
-    async with network(["store"] * 5 + ["relay"]) as net:
+async def run() -> Any:
+    async with session(5, 1) as (net, calls):
         *stores, relay = net.nodes
         for turn in range(12):
-            await each(relay.pub(f"t{turn}-{n}", "x" * 60_000) for n in range(8))
-        await sleep(5)
-        debts = {store: (await store.peers()).get(relay.id, {}).get("balance", 0) for store in stores}
-        store = max(debts, key=debts.get)
+            await together(calls.publish(relay, f"t{turn}-{n}", "x" * 60_000) for n in range(8))
+        await asyncio.sleep(5)
+        debts = {store: (await calls.peers(store)).get(relay.id, {}).get("balance", 0) for store in stores}
+        store = max(debts, key=debts.__getitem__)
         need(debts[store] > 0, "set-up: the relay has signed no debt")
-        await relay.kill()
-        await store.kill()
-        if "--control" not in sys.argv:
-            store.wipe()
+        await asyncio.to_thread(relay.crash)
+        await asyncio.to_thread(store.crash)
+        if not CONTROL:
+            shutil.rmtree(store.data)
         store.start()
-        await store.ready()
-        await sleep(8)
-        account = (await store.peers()).get(relay.id)
+        await calls.ready(store)
+        await asyncio.sleep(8)
+        account = (await calls.peers(store)).get(relay.id, {})
         need(account and account["balance"] > 0, "set-up: the account did not come back")
     print(f"the relay is shown as {account['standing']}, with a soft limit of {account['soft_limit']}")
     return account["standing"] == "throttled"
 
 
-main(run())
+sys.exit(asyncio.run(run()))

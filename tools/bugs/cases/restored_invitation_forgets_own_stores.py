@@ -7,31 +7,30 @@ file. `invite eve --config` takes the default 8 nodes, the first of which is tha
 """
 
 import shutil
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     net.invite("dan", "--nodes", 9, "--operators", 3)
     file = net.folder / "dan.json"
-    net.add("dan1", "dan")
+    net.add_store("dan1", "dan")
     backup = file.read_bytes()
-    second = net.add("dan2", "dan")
-    need(net.all_ready(), "Dan's stores are not ready")
+    second = net.add_store("dan2", "dan")
+    assume(net.all_ready(), "Dan's stores are not ready")
     time.sleep(5)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         file.write_bytes(backup)
         shutil.rmtree(f"{file}.uses", ignore_errors=True)
     done = second.cli("invite", "eve", "--from", file)
     say((done.stdout + done.stderr).splitlines()[0])
     if done.returncode:
         net.invite("eve", "--nodes", 7, "--config", second.config, by="dan")
-    eve = net.add("eve", wait=0)
+    eve = net.add_store("eve", wait=0)
     within(30, eve.ready)
     time.sleep(10)
     say("Eve:", eve.health(), "Dan's second:", second.health())
     listed = second.status()["stores"]
-    verdict(listed < 6, f"{listed} of 6 stores are listed")
+    finish(listed >= 6, f"{listed} of 6 stores are listed")

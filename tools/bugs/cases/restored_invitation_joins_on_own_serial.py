@@ -7,24 +7,23 @@ a third. That succeeds and says nothing. The third store is never listed, and it
 """
 
 import shutil
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     file = net.folder / "founder.json"
     backup = file.read_bytes()
-    need(net.add("second", "founder").ready(), "the second store is not ready")
+    assume(net.add_store("second", "founder").ready(), "the second store is not ready")
     time.sleep(5)
     file.write_bytes(backup)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         shutil.rmtree(f"{file}.uses", ignore_errors=True)
-    third = net.add("third", "founder", wait=0)
+    third = net.add_store("third", "founder", wait=0)
     is_ready = within(30, third.ready)
     health = third.health()
     say("its health:", health)
-    need(is_ready or "serial" in str(health), "the third store is unready for another reason")
-    verdict(not is_ready, f"the third store {'is ready' if is_ready else 'has the serial of the second'}")
+    assume(is_ready or "serial" in str(health), "the third store is unready for another reason")
+    finish(is_ready, f"the third store {'is ready' if is_ready else 'has the serial of the second'}")

@@ -13,32 +13,32 @@ import shutil
 import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, _, _ = stores(net)
+with OperatedNetwork() as net:
+    a, _, _ = net.stores()
     file = net.folder / "founder.json"
     backup = file.read_bytes()
     net.invite("dan")
     if "--unused" not in sys.argv:
-        need(net.add("dan").ready(), "Dan's store is not ready")
+        assume(net.add_store("dan").ready(), "Dan's store is not ready")
         time.sleep(5)
-    if "--control" in sys.argv:
+    if CONTROL:
         backup = file.read_bytes()
     file.write_bytes(backup)
     if "--unused" not in sys.argv or "--new-machine" in sys.argv:
         shutil.rmtree(f"{file}.uses", ignore_errors=True)
     net.invite("eve", "--config", a.config)
     if "--unused" in sys.argv:
-        need(net.add("dan").ready(), "Dan's store is not ready")
-    eve = net.add("eve", wait=0)
+        assume(net.add_store("dan").ready(), "Dan's store is not ready")
+    eve = net.add_store("eve", wait=0)
     is_ready = within(40, eve.ready)
     say("Eve's health:", eve.health())
     revoked = a.cli("revoke", "dan", "--from", file)
     if offered := re.search(r"unnamed-\w+", revoked.stderr):
         revoked = a.cli("revoke", offered[0], "--from", file)
-    verdict(
-        not is_ready or revoked.returncode != 0,
+    finish(
+        is_ready and revoked.returncode == 0,
         f"Eve's store is {'ready' if is_ready else 'not listed after 40 s'}; `revoke dan` exits with {revoked.returncode}",
     )

@@ -14,13 +14,13 @@ import subprocess
 import sys
 import time
 
-from core_net import network, ready
-from harness import need, walk, within
+from ..drivers.history import walk
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, need, within
 
-CONTROL = "--control" in sys.argv
 
-
-def publish(node, count):
+def publish(node: Node, count: int) -> list[str]:
     ids = []
     for _ in range(count):
         status, reply = node.publish("general", "x" * 30_000)
@@ -29,14 +29,14 @@ def publish(node, count):
     return ids
 
 
-with network(("ledger", "allowances = false")) as net:
+with Network(("ledger", "allowances = false"), bootstraps=3) as net:
     stores = net.grow(*["100MB"] * 5)  # Segments close at a sixteenth of that.
     (relay,) = net.grow(None)
     *restored, third = net.homes(relay, "general")
     acked = publish(relay, 20)
     time.sleep(2)
     for store in restored:
-        subprocess.run(["cp", "-a", store.data / "log", store.folder / "backup"], check=True)
+        subprocess.run(["cp", "-a", store.data / "log", store.home / "backup"], check=True)
     acked += publish(relay, 230)
     time.sleep(5)
     need(all(len(list((it.data / "log").glob("*.log"))) > 1 for it in restored), "set-up: no segment was closed")
@@ -46,7 +46,7 @@ with network(("ledger", "allowances = false")) as net:
     for store in restored:
         if CONTROL:
             shutil.rmtree(store.data / "log")
-        subprocess.run(["cp", "-a", f"{store.folder}/backup/.", store.data / "log"], check=True)
+        subprocess.run(["cp", "-a", f"{store.home}/backup/.", store.data / "log"], check=True)
         store.start()
     time.sleep(15)
     for store in restored:

@@ -9,34 +9,37 @@ refuses the old admin token, but the leaked metrics token reads /metrics again.
 
 import shutil
 import signal
-import sys
 import time
 
-from operator_rooms import back_up, need, stores, verdict
-from ops import network, within
+from ..drivers.backups import back_up
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
+with OperatedNetwork() as net:
+    net.stores()
     net.invite("relay")
-    relay, is_inline = net.join("relay", "relay", None), "--control" not in sys.argv
+    relay, is_inline = net.join("relay", "relay", None), not CONTROL
     if is_inline:
         relay.edit("\n[api]\n", f'\n[api]\ntoken = "{relay.token}"\n')
-    need(within(30, relay.start().ready), "the relay is not ready")
+    assume(within(30, relay.start().ready), "the relay is not ready")
     leaked = relay.cli("metrics-token").stdout.strip()
-    scrape = lambda: relay.call("GET", "/metrics", token=leaked)[0]
-    need(scrape() == 200, "the metrics token does not work")
+
+    def scrape() -> int:
+        return relay.call("GET", "/metrics", token=leaked)[0]
+
+    assume(scrape() == 200, "the metrics token does not work")
     relay.stop()
     backup = back_up(relay, "backup")
-    need(within(30, relay.start().ready), "the relay did not come back")
+    assume(within(30, relay.start().ready), "the relay did not come back")
     relay.edit(relay.token, relay.token[::-1]) if is_inline else (relay.home / "admin.token").unlink()
     relay.child.send_signal(signal.SIGHUP)
-    need(within(10, lambda: scrape() == 401), "the token was not replaced")
+    assume(within(10, lambda: scrape() == 401), "the token was not replaced")
     time.sleep(2)
     relay.stop()
 
     shutil.rmtree(relay.home)
     shutil.copytree(backup, relay.home)
     relay.start()
-    need(within(30, lambda: relay.call("GET", "/v1/status")[0] == 401), "the old admin token is not refused")
+    assume(within(30, lambda: relay.call("GET", "/v1/status")[0] == 401), "the old admin token is not refused")
     time.sleep(10)
-    verdict(scrape() == 200, f"10 s after the node has read its revocations, the leaked metrics token gets {scrape()}")
+    finish(scrape() != 200, f"10 s after the node has read its revocations, the leaked metrics token gets {scrape()}")

@@ -10,19 +10,26 @@ import signal
 import sys
 import time
 
-from harness import cluster, need, within
-from suspects_drivers import CONTROL, Person, start
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     first, second = net.relays
-    ada, mod, bob = Person(first, "ada"), Person(first, "mod"), Person(second, "bob")
+    ada, mod, bob = (
+        Person(first, "ada", pace=BRISK, rate=UNLIMITED),
+        Person(first, "mod", pace=BRISK, rate=UNLIMITED),
+        Person(second, "bob", pace=BRISK, rate=UNLIMITED),
+    )
     room = ada.do("create", name="garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
-    mod.do("join", link=link), bob.do("join", link=link)
+    mod.do("join", link=link)
+    bob.do("join", link=link)
     ada.do("set_role", room=room, who=mod.id, role="moderator")
-    cursor, shown = bob.do("me")["cursor"], set()
+    cursor = bob.do("me")["cursor"]
+    shown: set[str] = set()
 
-    def follow():
+    def follow() -> set[str]:
         global cursor
         news = bob.do("updates", after=cursor)
         cursor = news["cursor"]
@@ -43,8 +50,8 @@ with cluster("--nodes 5 --stores 3") as net:
     if not CONTROL:
         shutil.rmtree(second.data)
         shutil.copytree(net.folder / "old", second.data)
-    start(second)
-    need(bob.texts(room) == ["hello"], "set-up: the message is not shown again")
+    second.start()
+    need(bob.texts(room, limit=500) == ["hello"], "set-up: the message is not shown again")
     within(15, follow)
     print(f"the page has the message again, and updates has given {len(shown)} of 1")
     sys.exit(not shown)

@@ -10,75 +10,77 @@ readers resume there through the same node, which must not serve them from the f
 
 import asyncio
 import json
-import os
 import random
 import sys
+import time
 from itertools import pairwise
 
-from followers import Follower
-from harness import need
-from net import BIN, WAN, each, main, network, now, sleep
+from ..drivers.network import WAN, Network
+from ..drivers.node import Node
+from ..drivers.programs import BINARY, old_release
+from ..drivers.sessions import Follower, Session, authorization, session, together
+from ..drivers.steps import CONTROL, need
 
-OLD = os.environ["LEDGERPOST_OLD"]
+OLD = old_release()
 PROMPTLY = "--promptly" in sys.argv
 
 
 class Recorder(Follower):
     """Keeps each event's cursor."""
 
-    def __init__(self, topic):
-        super().__init__(topic)
-        self.cursors = []
+    def __init__(self, calls: Session, topic: str) -> None:
+        super().__init__(calls, topic)
+        self.cursors: list[str] = []
 
-    def take(self, line):
+    def take(self, line: bytes) -> None:
         super().take(line)
         self.cursors += [self.cursor] * (len(self.texts) - len(self.cursors))
 
 
-def choose_programs(net):
-    for node in net.all["--control" not in sys.argv :]:
-        node.bin = BIN
+def choose_programs(net: Network) -> None:
+    for node in net.nodes[not CONTROL :]:
+        node.program = BINARY
 
 
-async def bursts(node):
-    async with node.net.http.ws_connect(node.api + "/v1/ws", headers=node.auth) as socket:
-        tag, began = 0, now()
-        while now() - began < 12:
+async def bursts(calls: Session, node: Node) -> None:
+    async with calls.http.ws_connect(node.api + "/v1/ws", headers=authorization(node.token)) as socket:
+        tag, began = 0, time.time()
+        while time.time() - began < 12:
             for _ in range(random.randint(1, 5)):
                 tag += 1
                 text = f"{node.name} {tag} " + "x" * random.choice([20, 300, 3000])
                 await socket.send_str(json.dumps({"type": "publish", "tag": tag, "topic": "t", "text": text}))
-            await sleep(random.expovariate(12))
-        await sleep(3)
+            await asyncio.sleep(random.expovariate(12))
+        await asyncio.sleep(3)
 
 
-async def missed(node, first, at):
-    reader = Follower("t")
+async def missed(calls: Session, node: Node, first: Recorder, at: int) -> int:
+    reader = Follower(calls, "t")
     reader.cursor = first.cursors[at]
     await reader.follow(node)
-    owed, began = set(first.texts[at + 1 :]), now()
-    while not ({first.texts[-1]} if PROMPTLY else owed) <= set(reader.texts) and now() - began < 30:
-        await sleep(0.1)
-    await sleep(3)
+    owed, began = set(first.texts[at + 1 :]), time.time()
+    while not ({first.texts[-1]} if PROMPTLY else owed) <= set(reader.texts) and time.time() - began < 30:
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(3)
     reader.leave()
     return len(owed - set(reader.texts))
 
 
-async def run():
+async def run() -> bool:
     settings = [*WAN, ("impairment", "loss_percent = 5.0")]
-    async with network(["store"] * 5 + ["relay"] * 4, settings, binary=OLD, prepare=choose_programs) as net:
-        node, *writers = net.relays
-        await sleep(5)
-        first = Recorder("t")
+    async with session(5, 4, settings, program=OLD, prepare=choose_programs) as (net, calls):
+        node, *writers = net.nodes[5:]
+        await asyncio.sleep(5)
+        first = Recorder(calls, "t")
         await first.follow(node)
-        await each(bursts(writer) for writer in writers)
+        await together(bursts(calls, writer) for writer in writers)
         # Without an old store, a cursor that names a held message has a "~".
         places = [at for at, (one, two) in enumerate(pairwise(first.cursors)) if one == two or "~" in two][-20:]
         need(places, "set-up: no message passed a held one")
-        counts = await asyncio.gather(*(missed(node, first, at) for at in places))
+        counts = await asyncio.gather(*(missed(calls, node, first, at) for at in places))
         first.leave()
     print(f"{sum(it > 0 for it in counts)} of {len(counts)} resumed streams missed messages")
     return any(counts)
 
 
-main(run())
+sys.exit(asyncio.run(run()))

@@ -8,14 +8,16 @@ Afterwards the same node reads the same messages in pages, for comparison.
 import sys
 import time
 
-from core_net import network, ready
-from harness import each, fill
+from ..drivers.history import fill
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.steps import CONTROL, each
 
 MANY = "--many" in sys.argv
 TOPICS = [f"t{n}" for n in range(48 if MANY else 1)]
 
 
-def resume(topic):
+def resume(topic: str) -> bool:
     for _ in range(4):
         with reader.open(
             "GET", f"/v1/topics/{topic}/events", headers={"Last-Event-ID": cursors[topic]}, timeout=60
@@ -27,14 +29,15 @@ def resume(topic):
     return False
 
 
-with network() as net:
+with Network(bootstraps=3) as net:
     *stores, writer, reader = net.grow(*["20GB"] * 5, None, None)
     time.sleep(3)
-    cursors, refusals = {topic: reader.page(topic)[1]["newer"] for topic in TOPICS}, []
+    cursors = {topic: reader.page(topic)[1]["newer"] for topic in TOPICS}
+    refusals: list[str] = []
     fill([writer], TOPICS, 600 * len(TOPICS), 4000)
     for store in stores:
         store.stop()
-        if "--control" not in sys.argv:
+        if not CONTROL:
             store.config.write_text(f'uplink = "{10_000 if MANY else 1500}kbit/s"\n' + store.config.read_text())
         store.start()
         ready(store)

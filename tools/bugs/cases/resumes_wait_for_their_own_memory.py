@@ -10,15 +10,18 @@ import asyncio
 import sys
 import time
 
-from harness import cluster, fill, need
-from stress_ws import Link
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.history import Acked, fill
+from ..drivers.node import Node
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need
+from ..drivers.websocket import Link, allow_many_files
 
 TOPICS, EACH, SIZE, PATIENCE = [f"t{n}" for n in range(60)], 450, 1000, 60
-setting = "" if "--control" in sys.argv else "--set api.max_in_flight=64MiB"
+setting = "" if CONTROL else "--set api.max_in_flight=64MiB"
 
 
-async def resume(user, cursors, answered, got):
+async def resume(user: User, cursors: dict[str, str], answered: set[int], got: set[str]) -> None:
     link = await Link.open(user)
     for tag, (topic, cursor) in enumerate(cursors.items(), 1):
         link.send(type="subscribe", tag=tag, topic=topic, after=cursor)
@@ -29,8 +32,11 @@ async def resume(user, cursors, answered, got):
             answered.add(answer["tag"])
 
 
-async def main(node, ada, cursors, quiet, acked):
-    answered, got, second, began = set(), set(), set(), time.monotonic()
+async def main(node: Node, ada: User, cursors: dict[str, str], quiet: dict[str, str], acked: Acked) -> bool:
+    began = time.monotonic()
+    second: set[int] = set()
+    got: set[str] = set()
+    answered: set[int] = set()
     tasks = [asyncio.create_task(resume(ada, cursors, answered, got))]
     await asyncio.sleep(5)
     tasks.append(asyncio.create_task(resume(ada, quiet, second, set())))
@@ -46,9 +52,10 @@ async def main(node, ada, cursors, quiet, acked):
     return not (second and got >= set(acked))
 
 
+allow_many_files()
 with cluster(f"--nodes 6 --stores 5 {setting}") as net:
     node = net.relays[0]
-    ada = add_user(node, "ada")
+    ada = User(node, "ada")
     cursors = {topic: node.page(topic)[1]["newer"] for topic in TOPICS}
     quiet = {"quiet": node.page("quiet")[1]["newer"]}
     acked = fill(net.stores, TOPICS, len(TOPICS) * EACH, SIZE)

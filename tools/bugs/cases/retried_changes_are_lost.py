@@ -10,10 +10,12 @@ Names of cases as arguments choose some. --control: the partition begins before 
 
 import sys
 import time
+from collections.abc import Sequence
 
-from founded import network
-from harness import each, need
-from leads_net import CONTROL, Person, busiest_source, cut, finish, heal, start
+from ..drivers.api import Json
+from ..drivers.network import Network, busiest_source
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need
 
 ROOMS = 24
 
@@ -21,45 +23,51 @@ ROOMS = 24
 class Case:
     kind, lead = "private", 0.15  # the call begins so long before the partition
 
-    def __init__(self, n):
-        self.room = ada.do("create", name=f"room{n}", kind=self.kind)["room"]
+    def __init__(self, n: int) -> None:
+        self.room: str = ada.do("create", name=f"room{n}", kind=self.kind)["room"]
         self.link = ada.do("link", room=self.room)["link"]
         bob.do("join", link=self.link)
         self.prepare()
 
-    def prepare(self):
+    def prepare(self) -> None:
         pass
+
+    def call(self) -> tuple[Person, str, Json]:
+        raise NotImplementedError
+
+    def holds(self) -> object:
+        raise NotImplementedError
 
 
 class Unban(Case):
     kind = "public"
 
-    def prepare(self):
+    def prepare(self) -> None:
         ada.do("remove", room=self.room, who=cy.id, ban=True)
 
-    def call(self):
+    def call(self) -> tuple[Person, str, Json]:
         return ada, "unban", {"room": self.room, "who": cy.id}
 
-    def holds(self):
+    def holds(self) -> bool:
         return cy.insist("join", link=self.link)[0] == 200
 
 
 class Invite(Case):
-    def call(self):
+    def call(self) -> tuple[Person, str, Json]:
         return ada, "invite", {"room": self.room, "who": cy.id}
 
-    def holds(self):
+    def holds(self) -> bool:
         return cy.insist("accept", invitation=cy.invitation(self.room))[0] == 200
 
 
 class Leave(Case):
-    def prepare(self):
+    def prepare(self) -> None:
         dee.do("join", link=self.link)
 
-    def call(self):
+    def call(self) -> tuple[Person, str, Json]:
         return dee, "leave", {"room": self.room}
 
-    def holds(self):
+    def holds(self) -> bool:
         return dee.id not in bob.roles(self.room)
 
 
@@ -68,10 +76,10 @@ class Undo(Case):
 
     lead = 0.8
 
-    def call(self):
+    def call(self) -> tuple[Person, str, Json]:
         return ada, "close_links", {"room": self.room, "undo": True}
 
-    def holds(self):
+    def holds(self) -> bool:
         return bob.insist("send", room=self.room, text="still here")[0] != 200
 
 
@@ -80,10 +88,10 @@ class Remove(Case):
 
     lead = 0.8
 
-    def call(self):
+    def call(self) -> tuple[Person, str, Json]:
         return ada, "remove", {"room": self.room, "who": bob.id}
 
-    def holds(self):
+    def holds(self) -> bool:
         return (
             bob.insist("send", room=self.room, text="still here")[0] != 200 and cy.ask("join", link=self.link)[0] != 200
         )
@@ -92,10 +100,10 @@ class Remove(Case):
 class Join(Case):
     kind = "public"
 
-    def call(self):
+    def call(self) -> tuple[Person, str, Json]:
         return dee, "join", {"link": self.link}
 
-    def holds(self):
+    def holds(self) -> bool:
         return dee.id in bob.roles(self.room)
 
 
@@ -104,8 +112,8 @@ kinds = [
     for it in (Unban, Invite, Leave, Undo, Remove, Join)
     if it.__name__.lower() in sys.argv or all(it[0] == "-" for it in sys.argv[1:])
 ]
-with network() as net:
-    *stores, near, far = start(net, 5, 2, rtt="300ms")
+with Network() as net:
+    *stores, near, far = net.start(5, 2, rtt="300ms")
     ada, dee, bob, cy = (
         Person(node, name, rate=10_000) for node, name in ((near, "ada"), (near, "dee"), (far, "bob"), (far, "cy"))
     )
@@ -117,12 +125,13 @@ with network() as net:
     # A node has 64 reads under way, so the cases take turns by their leads.
     moment = time.monotonic() + 1.5
 
-    def first_try(case):
+    def first_try(case: Case | None) -> int | None:
         if case is None:
             time.sleep(0 if CONTROL else moment - time.monotonic())
-            cut(net, [near, store], "to ")  # what is on its way still arrives
+            net.cut([near, store], "to ")  # what is on its way still arrives
             time.sleep(0.45)
-            return cut(net, [near, store])
+            net.cut([near, store])
+            return None
         time.sleep(max(0, moment - case.lead - time.monotonic()))
         who, call, fields = case.call()
         return who.ask(call, **fields)[0]
@@ -131,17 +140,20 @@ with network() as net:
     failed = [case for case, code in zip(cases, tries) if code == 503]
     need(failed, f"set-up: the first tries got {set(tries)}")
     store.kill()
-    heal(net)
+    net.heal()
     time.sleep(20)
 
-    def retry(case):
+    def retry(case: Case) -> bool:
         who, call, fields = case.call()
         return who.insist(call, **fields)[0] == 200
 
     acked = [case for case, is_acked in zip(failed, each(retry, failed)) if is_acked]
     time.sleep(30)
     lost = [case for case, holds in zip(acked, each(lambda it: it.holds(), acked)) if not holds]
-    count = lambda some, kind: sum(type(it) is kind for it in some)
+
+    def count(some: Sequence[Case], kind: type[Case]) -> int:
+        return sum(type(it) is kind for it in some)
+
     finish(
         not lost,
         "acknowledged retries that do not hold on another node 30 s later: "

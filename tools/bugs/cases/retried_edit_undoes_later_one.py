@@ -10,29 +10,33 @@ for a new call (`next_version` in chat/src/view). With --control the proxy loses
 import sys
 import threading
 import time
+from collections.abc import Callable
 
-from clients_net import Proxy, chat, python_client, shared_room
-from harness import cluster, each
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import python_client
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, each
 
 Rooms = python_client().Rooms
 
 with cluster("--nodes 5 --stores 3") as net:
     near, far = net.relays
-    ada, bob = add_user(near, "ada"), add_user(far, "bob")
-    room, who = shared_room(ada, bob), chat(bob, "me")["account"]
-    message = chat(ada, "send", room=room, text="meet at 3")["id"]
+    ada, bob = User(near, "ada", pace=PATIENT), User(far, "bob", pace=PATIENT)
+    room, who = shared_room(ada, bob), bob.do("me")["account"]
+    message = ada.do("send", room=room, text="meet at 3")["id"]
 
-    def in_turn(change, first, second):
+    def in_turn(change: Callable[..., object], first: object, second: object) -> None:
         line = Proxy(near.api, linger=0.04)
         rooms = Rooms(line.url, ada.token)
         rooms.me()
         held, old_links, line.up = line.up, set(line.links), threading.Event()
-        held.clear(), line.up.set()
+        held.clear()
+        line.up.set()
         change(rooms, first)
         change(rooms, second)
         time.sleep(1)
-        if "--control" in sys.argv:
+        if CONTROL:
             for link in old_links:
                 line.end(link)
         held.set()
@@ -45,7 +49,7 @@ with cluster("--nodes 5 --stores 3") as net:
         ],
     )
     time.sleep(6)
-    text = chat(bob, "messages", room=room)["messages"][0]["text"]
-    role = next(it["role"] for it in chat(bob, "members", room=room)["members"] if it["account"] == who)
+    text = bob.do("messages", room=room)["messages"][0]["text"]
+    role = next(it["role"] for it in bob.do("members", room=room)["members"] if it["account"] == who)
     print(f"the last calls, both acknowledged, set 'meet at 7' and member; another node shows {text!r} and {role}")
     sys.exit((text, role) != ("meet at 7", "member"))

@@ -6,14 +6,16 @@ member's node deletes it at its next start, and whole pages then lack it.
 
 import sys
 
-from harness import cluster, need, within
-from suspects_drivers import CONTROL, DAY, Clock, Person, restart
+from ..drivers.clocks import DAY, Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     first, second = net.relays
     clock = Clock(net.folder)
-    restart(first, clock.env)
-    ada, bob = Person(first, "ada"), Person(second, "bob")
+    first.restart(clock.env)
+    ada, bob = Person(first, "ada", pace=BRISK, rate=UNLIMITED), Person(second, "bob", pace=BRISK, rate=UNLIMITED)
     room = ada.do("create", name="garden", kind="public")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     ada.do("send", room=room, text="before")
@@ -26,13 +28,18 @@ with cluster("--nodes 5 --stores 3") as net:
     ada.do("send", room=room, text="after")
     print(f"the first try got {status}, and the retry is acknowledged with the time {sent['sent_at']}")
     need(
-        within(10, lambda: all("retried" in it.texts(room) for it in (ada, bob))), "set-up: the message was never shown"
+        within(10, lambda: all("retried" in it.texts(room, limit=500) for it in (ada, bob))),
+        "set-up: the message was never shown",
     )
 
-    restart(first), restart(second)
-    lacking = lambda: sum("retried" not in it.texts(room) for it in (ada, bob))
+    first.restart()
+    second.restart()
+
+    def lacking() -> int:
+        return sum("retried" not in it.texts(room, limit=500) for it in (ada, bob))
+
     within(45, lambda: lacking() == 2)
-    print("after a restart the pages have", ada.texts(room), "and", bob.texts(room))
+    print("after a restart the pages have", ada.texts(room, limit=500), "and", bob.texts(room, limit=500))
     count = lacking()
     print(f"whole pages lack an acknowledged message on {count} of 2 members' nodes")
     sys.exit(count > 0)

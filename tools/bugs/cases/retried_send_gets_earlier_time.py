@@ -7,14 +7,15 @@ import sys
 import time
 from datetime import datetime
 
-from harness import cluster, need
-from leads_net import finish
-from suspects_drivers import CONTROL, Clock, Person, restart
+from ..drivers.clocks import Clock
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, finish, need
 
 with cluster("--nodes 4 --stores 3") as net:
     relay, clock = net.relays[0], Clock(net.folder)
-    restart(relay, clock.env)
-    ada = Person(relay, "ada")
+    relay.restart(clock.env)
+    ada = Person(relay, "ada", pace=BRISK, rate=UNLIMITED)
     room = ada.do("create", name="garden", kind="public")["room"]
     net.control("partition", relay)
     time.sleep(1)

@@ -11,16 +11,20 @@ import sys
 import threading
 import time
 
-from founded import network, ready
-from harness import each, need, within
-from leads_net import CONTROL, Person, add, cut, finish, heal, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need, within
 
-with network() as net:
-    *_, there = start(net, 3, 1)
-    here = add(net, "far", rtt="150ms")
+with Network() as net:
+    *_, there = net.start(3, 1)
+    here = net.launch("far", rtt="150ms")
     ready(here)
     ada, bob, guests = Person(here, "ada"), Person(there, "bob"), [Person(there, f"guest{it}") for it in range(12)]
-    invited = lambda: sum(bool(it.do("me")["invitations"]) for it in guests)
+
+    def invited() -> int:
+        return sum(bool(it.do("me")["invitations"]) for it in guests)
+
     room = ada.room("Garden", bob)
     ada.do("set_role", room=room, who=bob.id, role="moderator")
     each(lambda it: ada.do("invite", room=room, who=it.id), guests, 2)
@@ -32,10 +36,10 @@ with network() as net:
     first_try.start()
     need(within(30, invited), "set-up: the undo has invited nobody")
     if "--cut" in sys.argv:
-        cut(net, [here])
+        net.cut([here])
         first_try.join()
         time.sleep(3)
-        heal(net)
+        net.heal()
     elif not CONTROL:
         here.kill()
         here.start()

@@ -6,27 +6,28 @@ cannot be read whole. Its retry with the same key, a second later, gets 200 with
 
 import time
 
-from founded import network, ready
-from harness import each, need, within
-from leads_net import CONTROL, Person, cut, finish, heal, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need, slept, within
 
-with network() as net:
-    *stores, home = start(net, 5, 1)
+with Network() as net:
+    *stores, home = net.start(5, 1)
     time.sleep(15)
     ada, bob = Person(stores[0], "ada"), Person(home, "bob")
     room = ada.room("Garden", bob, kind="public")
     bob.do("send", room=room, text="hello")
     time.sleep(5)
-    cut(net, [home])
+    net.cut([home])
     time.sleep(1)
     ada.do("remove", room=room, who=bob.id, ban=True)
     dead = [] if CONTROL else stores[3:]
     for store in dead:
         store.kill()
     time.sleep(15)
-    heal(net)
+    net.heal()
     need(within(30, lambda: home.publish("probe", ".")[0] == 201), "set-up: the partition did not end")
-    codes = each(lambda wait: time.sleep(wait) or bob.ask("send", room=room, text="void", key="k")[0], (0, 1, 2))
+    codes = each(lambda wait: slept(wait) and bob.ask("send", room=room, text="void", key="k")[0], (0, 1, 2))
     for store in dead:
         store.start()
     ready(*stores)

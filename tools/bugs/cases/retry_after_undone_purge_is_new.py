@@ -9,12 +9,17 @@ With --control Ada removes Bob without `undo`.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person, restart
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, bob, cy = Person(here, "ada"), Person(here, "bob"), Person(there, "cy")
+    ada, bob, cy = (
+        Person(here, "ada", rate=UNLIMITED),
+        Person(here, "bob", rate=UNLIMITED),
+        Person(there, "cy", rate=UNLIMITED),
+    )
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)
@@ -22,15 +27,18 @@ with cluster("--nodes 5 --stores 3") as net:
     ada.do("set_role", room=room, who=bob.id, role="moderator")
     cy.do("send", room=room, text="early")
     bob.do("purge", room=room, who=cy.id)
-    need(within(20, lambda: not cy.texts(room)), "set-up: the purge did not come")
-    send = lambda: [cy.do("send", room=room, text=text, key=text)["id"] for text in ("kept", "deleted")]
+    need(within(20, lambda: not cy.all_texts(room)), "set-up: the purge did not come")
+
+    def send() -> list[str]:
+        return [cy.do("send", room=room, text=text, key=text)["id"] for text in ("kept", "deleted")]
+
     ids = send()
     ada.do("delete", room=room, message=ids[1])
     ada.do("remove", room=room, who=bob.id, undo=not CONTROL)
     need(within(20, lambda: bob.id not in cy.roles(room)), "set-up: the removal did not come")
-    restart(there)
+    there.restart()
     again = send()
     time.sleep(6)
-    texts = [it for it in ada.texts(room) if it != "early"]
+    texts = [it for it in ada.all_texts(room) if it != "early"]
     print(f"same ids: {ids == again}; Ada is shown {texts}")
 sys.exit(ids != again or texts != ["kept"])

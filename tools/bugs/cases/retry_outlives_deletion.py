@@ -12,12 +12,17 @@ import sys
 import threading
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person, User
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 6 --stores 3 --rtt-ms 80 --set store.retention=60s") as net:
     one, two, three = net.relays
-    ada, bob, cy = Person(one, "ada"), Person(two, "bob"), Person(three, "cy")
+    ada, bob, cy = (
+        Person(one, "ada", rate=UNLIMITED),
+        Person(two, "bob", rate=UNLIMITED),
+        Person(three, "cy", rate=UNLIMITED),
+    )
     rooms = {}
     for kind in ("public", "private"):
         room = ada.do("create", name="Garden", kind=kind)["room"]
@@ -28,7 +33,7 @@ with cluster("--nodes 6 --stores 3 --rtt-ms 80 --set store.retention=60s") as ne
         rooms[kind] = room, link, message
     deleted = time.monotonic()
 
-    def keep_busy(person):
+    def keep_busy(person: User) -> None:
         while time.monotonic() < deleted + 46:
             person.ask("me")
             time.sleep(0.02)
@@ -44,7 +49,7 @@ with cluster("--nodes 6 --stores 3 --rtt-ms 80 --set store.retention=60s") as ne
                 "set-up: the repeat is another message",
             )
         bob.do("send", room=room, text="harmless")
-        need(within(10, lambda: ada.texts(room) == ["harmless"]), "set-up: the deletion does not hold")
+        need(within(10, lambda: ada.all_texts(room) == ["harmless"]), "set-up: the deletion does not hold")
 
     time.sleep(deleted + 68 - time.monotonic())
     back = 0
@@ -52,10 +57,10 @@ with cluster("--nodes 6 --stores 3 --rtt-ms 80 --set store.retention=60s") as ne
         cy.do("join", link=link)
     time.sleep(6)
     for kind, (room, link, _) in rooms.items():
-        shown, found = cy.texts(room), cy.do("search", text="abuse", room=room)["messages"]
+        shown, found = cy.all_texts(room), cy.do("search", text="abuse", room=room)["messages"]
         need("harmless" in shown, "set-up: the newcomer lacks the history")
         print(
-            f"{kind}: the moderator sees {ada.texts(room)}, and the newcomer {shown}; the newcomer's search finds {len(found)}"
+            f"{kind}: the moderator sees {ada.all_texts(room)}, and the newcomer {shown}; the newcomer's search finds {len(found)}"
         )
         back += "abuse" in shown
 print(f"deleted_messages_shown_again={back} of 2")

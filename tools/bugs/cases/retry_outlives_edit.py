@@ -9,16 +9,21 @@ newcomer lacks a message that members show. With --restart Bob's node restarts b
 
 import sys
 import time
+from typing import Any
 
-from chat_rooms import CONTROL, Person
-from harness import cluster
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 6 --stores 3 --set store.retention=40s") as net:
-    ada, bob, cy = (Person(node, name) for node, name in zip(net.relays, ("ada", "bob", "cy")))
+    ada, bob, cy = (Person(node, name, rate=UNLIMITED) for node, name in zip(net.relays, ("ada", "bob", "cy")))
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)
-    send = lambda: bob.do("send", room=room, text="secret", key="k")["id"]
+
+    def send() -> Any:
+        return bob.do("send", room=room, text="secret", key="k")["id"]
+
     message, is_removed = send(), "--removed" in sys.argv
     if is_removed:
         ada.do("remove", room=room, who=bob.id)
@@ -27,7 +32,7 @@ with cluster("--nodes 6 --stores 3 --set store.retention=40s") as net:
         bob.do("edit", room=room, message=message, text="edited")
     start = time.monotonic()
 
-    def talk(until):
+    def talk(until: float) -> None:
         while time.monotonic() < start + until:
             ada.do("send", room=room, text=".")
             time.sleep(1)
@@ -41,6 +46,6 @@ with cluster("--nodes 6 --stores 3 --set store.retention=40s") as net:
     talk(60)
     cy.do("join", link=link)
     talk(65)
-    member, newcomer = ([it for it in person.texts(room) if it != "."] for person in (ada, cy))
+    member, newcomer = ([it for it in person.all_texts(room) if it != "."] for person in (ada, cy))
     print(f"a member is shown {member}, and a newcomer {newcomer}")
 sys.exit(member != newcomer if is_removed else "secret" in member + newcomer)

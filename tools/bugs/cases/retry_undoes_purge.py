@@ -8,13 +8,13 @@ text through the same node. A post names its author's purges, so the retry gets 
 
 import time
 
-from chat_rooms import CONTROL, Person
-from founded import network
-from harness import need
+from ..drivers.network import Network
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need
 
-with network() as net:
-    stores = net.stores(4, "--store", "1GB")
-    ada, bob = Person(stores[0], "ada"), Person(stores[1], "bob")
+with Network() as net:
+    stores = net.grow(*["1GB"] * 4)
+    ada, bob = Person(stores[0], "ada", rate=UNLIMITED), Person(stores[1], "bob", rate=UNLIMITED)
     room = ada.do("create", name="garden", kind="public")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     first = bob.do("send", room=room, text="spam", key="one")["id"]
@@ -23,11 +23,11 @@ with network() as net:
     else:
         ada.do("purge", room=room, who=bob.id)
     time.sleep(2)
-    need(not ada.texts(room), "set-up: the message was not taken away")
+    need(not ada.all_texts(room), "set-up: the message was not taken away")
 
     second = bob.do("send", room=room, text="spam", key="one")["id"]
     time.sleep(6)
-    shown = ada.texts(room)
+    shown = ada.all_texts(room)
     figure = f"the retry has {'the same' if first == second else 'another'} id, and the room shows {shown}"
     need(first == second and not shown, figure)
     print(figure)

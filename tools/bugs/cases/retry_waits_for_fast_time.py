@@ -5,18 +5,19 @@
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
-from suspects_drivers import Clock
+from ..drivers.clocks import Clock
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
+with Network() as net:
     clock = Clock(net.folder)
-    *_, home = start(net, 3, 1, env=clock.env)
+    *_, home = net.start(3, 1, env=clock.env)
     ada = Person(home, "ada")
     room = ada.room("Garden", kind="public")
     clock.set(3600)
     time.sleep(1)
     ada.do("send", room=room, text="retried", key="k")
     clock.set(3600 if CONTROL else 0)
-    status, _ = ada.insist("send", room=room, text="retried", key="k")
+    status = ada.insist("send", room=room, text="retried", key="k")[0]
     finish(status == 200, f"the retry gets {status}")

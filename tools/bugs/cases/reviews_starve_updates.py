@@ -10,23 +10,26 @@ import sys
 import threading
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, each, need
+from ..drivers.api import Json
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, each, need
 
 ROOMS, MESSAGES = 12, 8000
 
 with cluster("--nodes 4 --stores 3") as net:
-    eve, talker = Person(net.relays[0], "eve"), Person(net.relays[0], "talker", rate=100_000)
-    bob = Person(net.stores[0], "bob")
+    eve, talker = Bot(net.relays[0], "eve"), Bot(net.relays[0], "talker", rate=100_000)
+    bob = Bot(net.stores[0], "bob")
     rooms = [eve.do("create", name="Garden", kind="public")["room"] for _ in range(ROOMS)]
     for link in [eve.do("link", room=room)["link"] for room in rooms]:
         bob.do("join", link=link)
         talker.do("join", link=link)
     each(lambda n: talker.do("send", room=rooms[n % ROOMS], text="hi"), range(ROOMS * MESSAGES))
     each(bob.texts, rooms)
-    cursor, end, changes = bob.do("me")["cursor"], time.monotonic() + 30, []
+    cursor, end = bob.do("me")["cursor"], time.monotonic() + 30
+    changes: list[int] = []
 
-    def toggle(room):
+    def toggle(room: str) -> None:
         count = 0
         while (began := time.monotonic()) < end:
             count += 1
@@ -34,7 +37,7 @@ with cluster("--nodes 4 --stores 3") as net:
             changes.append(eve.ask("describe", room=room, **change)[0])
             time.sleep(max(0, began + ROOMS / 90 - time.monotonic()))
 
-    def probe(call):
+    def probe(call: tuple[str, Json]) -> list[tuple[int, float]]:
         tries = []
         while (began := time.monotonic()) < end:
             tries.append((bob.ask(call[0], **call[1])[0], time.monotonic() - began))

@@ -6,32 +6,31 @@ invitation, through one node after another until one agrees. Two running stores 
 --control has 30 stores, and so one cell.
 """
 
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-COUNT = 30 if "--control" in sys.argv else 36
-with network() as net:
-    a, b, c = stores(net)
+COUNT = 30 if CONTROL else 36
+with OperatedNetwork() as net:
+    a, b, c = net.stores()
     net.invite("big", "--operators", COUNT, "--nodes", COUNT)
     for number in range(COUNT - 3):
         net.invite(f"o{number}", "--nodes", 1, by="big")
-        net.add(f"o{number}", wait=4)
-    need(within(200, lambda: a.status().get("stores") == COUNT) and net.all_ready(90), "not all stores joined")
+        net.add_store(f"o{number}", wait=4)
+    assume(within(200, lambda: a.status().get("stores") == COUNT) and net.all_ready(90), "not all stores joined")
     time.sleep(10)
-    c.kill()
+    c.crash()
     net.fill(100)
     time.sleep(15)
-    need(set(net.fill(16)) == {201}, "publishes were refused before the command")
+    assume(set(net.fill(16)) == {201}, "publishes were refused before the command")
     for asked in net.up():
         done = asked.cli("revoke", "big", "--from", "founder.json")
         if done.returncode == 0:
             break
     say(asked, (done.stdout + done.stderr).strip())
-    net.add("z", wait=0)
+    net.add_store("z", wait=0)
     time.sleep(30)
     taken = sum(net.write(a, f"t{n}") == 201 for n in range(4))
     say("health:", a.health())
-    verdict(taken < 4, f"30 s after `revoke` and the start of a new store, {taken} of 4 publishes are taken")
+    finish(taken >= 4, f"30 s after `revoke` and the start of a new store, {taken} of 4 publishes are taken")

@@ -6,31 +6,30 @@ The failed one answers the roll call that it stays, so the command succeeds, and
 --control stops the failed store first, and the revocation is then refused.
 """
 
-import sys
 import time
 
-from disks_net import SYNCS, WRITES, Disk
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.disks import SYNCS, WRITES, Disk
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, b, c, d = stores(net, 4)
+with OperatedNetwork() as net:
+    a, b, c, d = net.stores(4)
     disk = Disk(net)
     d.stop()
     d.start(disk.env)
-    need(net.all_ready(), "the store did not come back")
+    assume(net.all_ready(), "the store did not come back")
     time.sleep(4)
     disk.fail(WRITES | SYNCS, d.data)
     net.fill(100)
-    need(within(30, lambda: not d.ready()), "the store did not notice")
+    assume(within(30, lambda: not d.ready()), "the store did not notice")
     time.sleep(10)
     say("the failed store:", d.health())
-    if "--control" in sys.argv:
-        d.kill()
-    need({net.write(a, f"t{n}") for n in range(16)} == {201}, "publishes were refused before the command")
+    if CONTROL:
+        d.crash()
+    assume({net.write(a, f"t{n}") for n in range(16)} == {201}, "publishes were refused before the command")
     done = a.cli("revoke", "b", "--from", "founder.json")
     say((done.stdout + done.stderr).strip())
     time.sleep(20)
     answers = net.fill(16)
     say("health:", a.health())
-    verdict(answers[201] < 16, f"20 s after `revoke`, {answers[201]} of 16 publishes are taken")
+    finish(answers[201] >= 16, f"20 s after `revoke`, {answers[201]} of 16 publishes are taken")

@@ -8,40 +8,42 @@ With --account the bot has an account.
 import sys
 import time
 
-from operator_rooms import User, need, stores, verdict
-from ops import network, say, within
-from room import enter, fill_up, sh, small_disk
+from ..drivers.disks import fill_up, small_disk
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.programs import sh
+from ..drivers.steps import CONTROL, assume, finish, need_own_namespaces, say, slept, within
 
-enter()
-with network() as net:
-    stores(net)
+need_own_namespaces()
+with OperatedNetwork() as net:
+    net.stores()
     net.invite("relay")
     small_disk(net.folder / "relay", "16m")
     relay = net.join("relay", "relay", None)
     (net.folder / "data").mkdir()
     relay.data.symlink_to(net.folder / "data")
     try:
-        need(within(60, relay.start().ready), "the relay did not start")
+        assume(within(60, relay.start().ready), "the relay did not start")
         grace = User(relay, "grace")
         room = grace.do("create", name="Hers")["room"]
         bot = User(relay, "bot")
         if "--account" in sys.argv:
-            need(bot.caught_up(), "the bot has no account")
-        need(net.all_ready(60) and grace.caught_up(), "the network is not ready")
-        grace.texts(room)
+            assume(bot.caught_up(), "the bot has no account")
+        assume(net.all_ready(60) and grace.caught_up(), "the network is not ready")
+        grace.texts(room, limit=100)
         file = relay.home / "accounts.db"
-        need(within(60, lambda: time.time() - file.stat().st_mtime > 10), "the node goes on writing accounts")
+        assume(within(60, lambda: time.time() - file.stat().st_mtime > 10), "the node goes on writing accounts")
         fill_up(relay.home)
 
-        def refusals():
-            return sum(time.sleep(0.3) or grace.ask("messages", room=room)[0] != 200 for _ in range(10))
+        def refusals() -> int:
+            return sum(slept(0.3) and grace.ask("messages", room=room)[0] != 200 for _ in range(10))
 
-        need(not refusals(), "the full disk alone stops rooms")
-        if "--control" not in sys.argv:
-            need(relay.cli("user", "revoke", "bot").returncode == 0, "it was not revoked")
+        assume(not refusals(), "the full disk alone stops rooms")
+        if not CONTROL:
+            assume(relay.cli("user", "revoke", "bot").returncode == 0, "it was not revoked")
         refused = refusals()
         say(relay.health())
     finally:
-        relay.kill()
+        relay.crash()
         sh(f"umount {relay.home}")
-verdict(refused, f"{refused} of 10 reads by another user were refused")
+finish(not refused, f"{refused} of 10 reads by another user were refused")

@@ -4,30 +4,30 @@ A first Ann is in a backup, and is revoked. A second Ann makes a room. The data 
 With --control the data folder is not lost."""
 
 import shutil
-import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     first = User(relay, "ann")
     first.do("create", name="The first's")
     shutil.copy(relay.home / "users.db", net.folder)
-    need(relay.cli("user", "revoke", "ann").returncode == 0, "she was not revoked")
+    assume(relay.cli("user", "revoke", "ann").returncode == 0, "she was not revoked")
     second = User(relay, "ann")
     second.do("create", name="The second's")
     time.sleep(2)
-    need(within(60, lambda: relay.status().get("revocations_owed") is False), "the revocation was not published")
+    assume(within(60, lambda: relay.status().get("revocations_owed") is False), "the revocation was not published")
     relay.stop()
     shutil.copy(net.folder / "users.db", relay.home)
-    if "--control" not in sys.argv:
+    if not CONTROL:
         shutil.rmtree(relay.data)
     relay.start()
-    need(within(60, lambda: first.ask("me")[0] == 401), "the revocation was not read")
+    assume(within(60, lambda: first.ask("me")[0] == 401), "the revocation was not read")
     time.sleep(3)
     own = [it["name"] for it in second.caught_up()["rooms"]]
-    verdict(own != ["The second's"], f"after the restore, she has the rooms {own}")
+    finish(own == ["The second's"], f"after the restore, she has the rooms {own}")

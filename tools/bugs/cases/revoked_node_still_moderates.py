@@ -7,16 +7,16 @@ every node, and its moderator bans Bob and purges his acknowledged message. The 
 --control makes neither call after the revocation.
 """
 
-import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    a, b, _ = stores(net)
-    rogue = node(net, "rogue")
-    need(within(30, rogue.ready), "the relay is not ready")
+with OperatedNetwork() as net:
+    a, b, _ = net.stores()
+    rogue = net.node("rogue")
+    assume(within(30, rogue.ready), "the relay is not ready")
     ada, bob, owner, moderator = User(a, "ada"), User(b, "bob"), User(rogue, "olga"), User(rogue, "mallory")
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
@@ -26,15 +26,15 @@ with network() as net:
     ada.do("set_role", room=room, who=moderator.do("me")["account"], role="moderator")
     bob.do("send", room=room, text="hello")
 
-    need(a.cli("revoke", "rogue", "--from", "founder.json").returncode == 0, "revoke failed")
+    assume(a.cli("revoke", "rogue", "--from", "founder.json").returncode == 0, "revoke failed")
     time.sleep(6)
-    need(moderator.ask("send", room=room, text="spam")[0] == 403, "the revocation has not reached the node")
-    if "--control" not in sys.argv:
+    assume(moderator.ask("send", room=room, text="spam")[0] == 403, "the revocation has not reached the node")
+    if not CONTROL:
         say("describe:", owner.ask("describe", room=room, name="Spam", description="from a revoked node"))
         say("remove:", moderator.ask("remove", room=room, who=bob.do("me")["account"], ban=True, purge=True))
     time.sleep(6)
-    [shown], [his], texts = ada.do("me")["rooms"], bob.do("me")["rooms"], ada.texts(room)
-    verdict(
-        shown["name"] != "Garden" or his["banned"] or texts != ["hello"],
+    [shown], [his], texts = ada.do("me")["rooms"], bob.do("me")["rooms"], ada.texts(room, limit=100)
+    finish(
+        shown["name"] == "Garden" and not his["banned"] and texts == ["hello"],
         f"Ada sees the name {shown['name']!r}, the description {shown['description']!r} and the messages {texts}; Bob is banned: {his['banned']}",
     )

@@ -11,15 +11,16 @@ import shutil
 import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-CONTROL, RESTART = "--control" in sys.argv, "--restart" in sys.argv
+RESTART = "--restart" in sys.argv
 
-with network() as net:
-    a, b, c = stores(net)
-    home, spammer = node(net, "home"), node(net, "spammer")
-    need(net.all_ready(), "the relays did not become ready")
+with OperatedNetwork() as net:
+    a, b, c = net.stores()
+    home, spammer = net.node("home"), net.node("spammer")
+    assume(net.all_ready(), "the relays did not become ready")
     ada, bob, eve = User(home, "ada"), User(b, "bob"), User(spammer, "eve")
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
@@ -27,16 +28,17 @@ with network() as net:
     eve.do("join", link=link)
     for n in range(5):
         eve.do("send", room=room, text=f"spam {n}")
-    need(within(20, lambda: len(ada.texts(room)) == 5), "the messages did not come")
+    assume(within(20, lambda: len(ada.texts(room, limit=100)) == 5), "the messages did not come")
     home.stop()
     copy = shutil.copytree(home.data, net.folder / "old-data")
-    need(within(40, home.start().ready), "the node did not come back")
+    assume(within(40, home.start().ready), "the node did not come back")
 
     ada.caught_up()
-    need(home.cli("revoke", "spammer", "--from", "founder.json").returncode == 0, "revoke failed")
+    assume(home.cli("revoke", "spammer", "--from", "founder.json").returncode == 0, "revoke failed")
     if not RESTART:
-        need(
-            within(30, lambda: not ada.texts(room) and not bob.texts(room)), "the revocation did not hide the messages"
+        assume(
+            within(30, lambda: not ada.texts(room, limit=100) and not bob.texts(room, limit=100)),
+            "the revocation did not hide the messages",
         )
         time.sleep(2)
     home.stop()
@@ -45,13 +47,12 @@ with network() as net:
         shutil.rmtree(home.data)
     if not CONTROL and not RESTART:
         shutil.copytree(copy, home.data)
-    need(within(40, home.start().ready), "the restored node did not become ready")
+    assume(within(40, home.start().ready), "the restored node did not become ready")
     bob.do("send", room=room, text="hello")
     time.sleep(20)
-    shown = [it for it in ada.texts(room) if "spam" in it]
-    say("the other node shows", bob.texts(room), "and this one", ada.texts(room))
-    verdict(
-        shown,
-        f"20 s after the start, a page has {len(shown)} of the revoked node's 5 messages, "
-        f"and a search {len(ada.do('search', text='spam')['messages'])}",
+    shown = [it for it in ada.texts(room, limit=100) if "spam" in it]
+    say("the other node shows", bob.texts(room, limit=100), "and this one", ada.texts(room, limit=100))
+    finish(
+        not shown,
+        f"20 s after the start, a page has {len(shown)} of the revoked node's 5 messages, and a search {len(ada.do('search', text='spam')['messages'])}",
     )

@@ -12,15 +12,17 @@ import json
 import sys
 import time
 
-from founded import network, ready, run, status
-from harness import ledgerpost, need, within
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.programs import ledgerpost, run
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
-    stores = net.stores(3, "--store", "1GB")
-    node = net.add("eve", *(["--store", "1GB"] if "--control" in sys.argv else []))
+with Network() as net:
+    stores = net.grow(*["1GB"] * 3)
+    node = net.add("1GB" if CONTROL else None, "eve").start()
     ready(node)
     run("revoke", "eve", "--from", net.folder / "founder.json", "--config", stores[0].config)
-    need(within(30, lambda: status(node).get("member") is False), "set-up: the node did not hear of its revocation")
+    need(within(30, lambda: node.status().get("member") is False), "set-up: the node did not hear of its revocation")
     time.sleep(5)
     doctor = ledgerpost("doctor", "--config", node.config)
     said = {

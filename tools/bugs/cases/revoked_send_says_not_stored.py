@@ -11,21 +11,24 @@ import os
 import signal
 import sys
 import time
+from typing import Any
 
-from clients_net import background, chat, python_client, shared_room
-from harness import cluster, need
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import python_client
+from ..drivers.steps import CONTROL, background, need
 
 lp = python_client()
-is_control = "--control" in sys.argv
+is_control = CONTROL
 
 with cluster("--nodes 5 --stores 3") as net:
     near, far = net.relays
-    ada, bob = add_user(near, "ada"), add_user(far, "bob")
-    room, outcome = shared_room(bob, ada), []
-    chat(ada, "send", room=room, text="hello")
+    ada, bob = User(near, "ada", pace=PATIENT), User(far, "bob", pace=PATIENT)
+    room = shared_room(bob, ada)
+    outcome: list[Any] = []
+    ada.do("send", room=room, text="hello")
 
-    def write():
+    def write() -> None:
         try:
             if is_control:
                 lp.Client(near.api, ada.token).publish("garden", "on its way")
@@ -42,10 +45,11 @@ with cluster("--nodes 5 --stores 3") as net:
         time.sleep(1.2)
     finally:
         os.kill(net.stores[0].pid, signal.SIGCONT)
-    writer.join(), revoker.join()
+    writer.join()
+    revoker.join()
     need(outcome, "set-up: the write succeeded")
     time.sleep(6)
-    page = bob.page("garden")[1] if is_control else chat(bob, "messages", room=room)
+    page = bob.page("garden")[1] if is_control else bob.do("messages", room=room)
     is_shown = any(it["text"] == "on its way" for it in page["messages"])
     print(f"the write raised {outcome[0]!r}, and {'is' if is_shown else 'is not'} shown on another node")
     sys.exit(is_shown and not isinstance(outcome[0], lp.Unconfirmed))

@@ -5,16 +5,16 @@ The send that is on its way fails as `unauthorized`, and everybody is shown it. 
 `unconfirmed`. It needs `npm ci` in web/.
 """
 
-import os
 import subprocess
 import sys
 import tempfile
 import time
-from pathlib import Path
 
-from clients_net import chat, shared_room
-from harness import cluster, need, walk
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.history import whole
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.steps import CONTROL, need
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client, Rooms } = await import(process.argv[2]);
@@ -28,37 +28,24 @@ for (let n = 0; ; n++) {
   });
 }
 """
-web, control = Path.cwd() / "web", "--control" in sys.argv
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
 with cluster("--nodes 5 --stores 3 --rtt-ms 200") as net, tempfile.TemporaryDirectory() as scratch:
     a, b = net.relays
-    ada, bob = add_user(a, "ada"), add_user(b, "bob")
+    ada, bob = User(a, "ada", pace=PATIENT), User(b, "bob", pace=PATIENT)
     room = shared_room(ada, bob)
-    token = chat(ada, "add_device", name="phone")["token"]
-    (program := Path(scratch) / "send.mjs").write_text(PROGRAM)
+    token = ada.do("add_device", name="phone")["token"]
     sender = subprocess.Popen(
-        [
-            "timeout",
-            "60",
-            "node",
-            "--experimental-websocket",
-            "--no-warnings",
-            "--import",
-            "tsx",
-            program,
-            web / "src/client/index.ts",
-            "" if control else room,
-        ],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": a.api, "LEDGERPOST_TOKEN": token},
+        ["timeout", "60", *typescript_program(scratch, PROGRAM), "" if CONTROL else room],
+        cwd=WEB,
+        env=client_env(a.api, token),
         stdout=subprocess.PIPE,
         text=True,
     )
+    assert sender.stdout
     need(sender.stdout.readline(), "set-up: it did not connect")
     time.sleep(2)
-    chat(ada, "revoke_device", name="phone")
+    ada.do("revoke_device", name="phone")
     text, code = sender.stdout.read().split()
     time.sleep(2)
-    shown = text in [it["text"] for it in (walk([b], "t") if control else chat(bob, "messages", room=room)["messages"])]
+    shown = text in [it["text"] for it in (whole([b], "t") if CONTROL else bob.do("messages", room=room)["messages"])]
     print(f"message {text} failed as {code}; others are shown it: {shown}")
     sys.exit(shown and code == "unauthorized")

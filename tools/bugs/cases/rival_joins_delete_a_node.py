@@ -6,21 +6,25 @@ With --control the second command waits for the first.
 """
 
 import subprocess
-import sys
 
-from operator_rooms import verdict
-from ops import BINARY, network
+from ..drivers.network import HOST
+from ..drivers.operators import OperatedNetwork
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish
 
 TRIES = 30
 
-with network() as net:
+with OperatedNetwork() as net:
 
-    def successes(*commands):
+    def successes(*commands: str) -> int:
         children = []
         for command in commands:
-            quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-            children.append(subprocess.Popen([BINARY, *command.split()], cwd=net.folder, **quiet))
-            if "--control" in sys.argv:
+            children.append(
+                subprocess.Popen(
+                    [BINARY, *command.split()], cwd=net.folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                )
+            )
+            if CONTROL:
                 children[-1].wait()
         return [it.wait() for it in children].count(0)
 
@@ -31,7 +35,8 @@ with network() as net:
             net.invite(name, "--out", f"{name}/key.json")
         joined = successes(*(f"join {it}{n}/key.json --config node{n}/node.toml" for it in "xy"))
         lost += joined > 1 or (joined == 1 and not (net.folder / f"node{n}/node.key").exists())
-        doubled += successes(*[f"found other --bootstrap {net.ip}:21001 --out net{n}"] * 2) > 1
-    verdict(
-        lost or doubled, f"of {TRIES}, {lost} confirmed nodes lost their keys; both `found`s succeeded in {doubled}"
+        doubled += successes(*[f"found other --bootstrap {HOST}:21001 --out net{n}"] * 2) > 1
+    finish(
+        not lost and not doubled,
+        f"of {TRIES}, {lost} confirmed nodes lost their keys; both `found`s succeeded in {doubled}",
     )

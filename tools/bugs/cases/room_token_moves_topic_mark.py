@@ -9,16 +9,15 @@ With --control the token sends no MARKREAD.
 import sys
 import time
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, need
-from talk import Irc
+from ..drivers.cluster import cluster
+from ..drivers.irc import Irc
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 4 --stores 3") as net:
-    ada = Person(net.relays[0], "ada")
+    ada = Bot(net.relays[0], "ada")
     token = ada.do("add_device", name="bot", rooms=[ada.do("create", name="Garden")["room"]])["token"]
-    own, bot = (
-        Irc(it.node, "batch standard-replies draft/read-marker") for it in (ada, Person(ada.node, "ada", token))
-    )
+    own, bot = (Irc(it, "batch standard-replies draft/read-marker") for it in (ada, Bot(ada.node, "ada", token)))
     old, new = "timestamp=2020-01-01T00:00:00.000Z", time.strftime("timestamp=%Y-%m-%dT%H:%M:%S.000Z", time.gmtime())
     own.ask("JOIN #general")
     need(any(old in line for line in own.ask(f"MARKREAD #general {old}")), "set-up: no mark")

@@ -8,18 +8,18 @@ member's node that starts on an empty data folder has lost its bans and roles fo
 """
 
 import shutil
-import sys
 import time
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-CONTROL, RETENTION = "--control" in sys.argv, 30
+RETENTION = 30
 
-with network() as net:
-    a, b, c = stores(net)
-    home = node(net, "home")
-    need(within(40, home.ready), "the relay did not become ready")
+with OperatedNetwork() as net:
+    a, b, c = net.stores()
+    home = net.node("home")
+    assume(within(40, home.ready), "the relay did not become ready")
     ada, eve, mal, bob = User(home, "ada"), User(home, "eve"), User(home, "mal"), User(b, "bob")
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
@@ -27,13 +27,13 @@ with network() as net:
     mal.do("join", link=link)
     ada.do("set_role", room=room, who=eve.do("me")["account"], role="moderator")
     ada.do("remove", room=room, who=mal.do("me")["account"], ban=True)
-    need(mal.ask("send", room=room, text="x")[0] == 403, "the ban did not hold")
+    assume(mal.ask("send", room=room, text="x")[0] == 403, "the ban did not hold")
 
     for store in (a, b, c):
         store.stop()
         store.edit("\n[store]\n", f'\n[store]\nretention = "{RETENTION}s"\n')
-        need(within(40, store.start().ready), f"{store} did not come back")
-    need(
+        assume(within(40, store.start().ready), f"{store} did not come back")
+    assume(
         within(60, lambda: all(it.status()["store"]["retention_seconds"] == RETENTION for it in (a, b, c))),
         "the stores did not agree on the new retention",
     )
@@ -54,8 +54,7 @@ with network() as net:
     home.start()
     time.sleep(10)
     role, banned = eve.caught_up()["rooms"][0]["role"], mal.ask("send", room=room, text="I am back")[0]
-    verdict(
-        (joined[0], role, banned) != (200, "moderator", 403),
-        f"a join by the link got {joined[0]}; on an empty data folder "
-        f"the moderator's role is {role}, and a send of the banned member gets {banned}",
+    finish(
+        (joined[0], role, banned) == (200, "moderator", 403),
+        f"a join by the link got {joined[0]}; on an empty data folder the moderator's role is {role}, and a send of the banned member gets {banned}",
     )

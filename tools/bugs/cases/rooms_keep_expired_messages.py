@@ -7,16 +7,19 @@ longer than the topic does, which is twice the longest wait between its checks.
 import sys
 import time
 
-from harness import cluster, need
-from suspects_drivers import CONTROL, Person
+from ..drivers.cluster import cluster
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need
 
 RETENTION = 60
 
 with cluster(f'--nodes 4 --stores 3 --set store.retention="{RETENTION}s"') as net:
     [node] = net.relays
-    ada = Person(node, "ada")
+    ada = Person(node, "ada", pace=BRISK, rate=UNLIMITED)
     room = ada.do("create", name="garden", kind="private")["room"]
-    sent, gone, lag, began = [], {}, 0, time.monotonic()
+    lag, began = 0.0, time.monotonic()
+    gone: dict[str, float] = {}
+    sent: list[str] = []
     while time.monotonic() - began < 2 * RETENTION:
         sent.append(f"m{len(sent)}")
         ada.do("send", room=room, text=sent[-1])
@@ -26,7 +29,7 @@ with cluster(f'--nodes 4 --stores 3 --set store.retention="{RETENTION}s"') as ne
         held = {it["text"] for it in node.page("twin", limit=500)[1]["messages"]}
         for text in set(sent) - held:
             gone.setdefault(text, time.monotonic())
-        lag = max([lag] + [time.monotonic() - gone[text] for text in ada.texts(room) if text in gone])
+        lag = max([lag] + [time.monotonic() - gone[text] for text in ada.texts(room, limit=500) if text in gone])
         time.sleep(1)
     need(gone, "set-up: nothing expired")
     print(

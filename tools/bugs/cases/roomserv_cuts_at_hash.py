@@ -10,20 +10,23 @@ Without the `#`, the same words are refused as surplus arguments. Either refusin
 import json
 import sys
 
-from harness import cluster, need
-from talk import Irc, add_user
+from ..drivers.api import Api, Json
+from ..drivers.cluster import cluster
+from ..drivers.irc import Irc
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need
 
-sign = "" if "--control" in sys.argv else "#"
+sign = "" if CONTROL else "#"
 
 
-def chat(node, call, **fields):
+def chat(node: Api, call: str, **fields: object) -> Json:
     status, reply = node.call("POST", f"/v1/chat/{call}", json.dumps(fields), {"Content-Type": "application/json"})
     need(status in (200, 201), f"set-up: {call} got {status} {reply}")
     return reply
 
 
 with cluster("--nodes 3 --stores 3") as net:
-    ada = add_user(net.nodes[0], "ada")
+    ada = User(net.nodes[0], "ada")
     room = chat(ada, "create", name="Garden", kind="public")["room"]
     first = chat(ada, "send", room=room, text="the first text")["id"]
     irc = Irc(ada)

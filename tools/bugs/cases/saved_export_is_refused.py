@@ -4,47 +4,37 @@ The forms: with a byte order mark, in UTF-16 as Windows PowerShell's `>` writes 
 RoomServ itself gives it. With `--control` each is saved on one line, in UTF-8 with CRLF.
 """
 
-import json
 import os
 import subprocess
 import sys
 
-from harness import binary, cluster, need
-from talk import Irc, add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import Irc
+from ..drivers.people import ONCE, User
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL
 
-
-def chat(user, call, **fields):
-    return user.call("POST", f"/v1/chat/{call}", json.dumps(fields))
-
-
-def do(user, call, **fields):
-    status, answer = chat(user, call, **fields)
-    need(status == 200, f"set-up: {call} got {status} {answer}")
-    return answer
-
-
-control = "--control" in sys.argv
 forms = {"UTF-8 with a mark": "utf-8-sig", "UTF-16": "utf-16", "RoomServ's lines": "utf-8"}
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
     refused = 0
     for number, (form, encoding) in enumerate(forms.items()):
-        old, new = add_user(net.nodes[0], f"user{number}"), add_user(net.nodes[1], f"user{number}")
+        old, new = User(net.nodes[0], f"user{number}", pace=ONCE), User(net.nodes[1], f"user{number}", pace=ONCE)
         for name in "ABC":
-            do(old, "create", name=name)
-        lines = [do(old, "export")["account"]]
-        if "RoomServ" in form and not control:
+            old.do("create", name=name)
+        lines = [old.do("export")["account"]]
+        if "RoomServ" in form and not CONTROL:
             lines = [
                 it.split(" :", 1)[1]
                 for it in Irc(old, "batch").ask("PRIVMSG RoomServ :export")
                 if it.startswith(":RoomServ")
             ]
         done = subprocess.run(
-            [binary(), "room", "import", "-", "--api", new.api],
+            [BINARY, "room", "import", "-", "--api", new.api],
             capture_output=True,
-            input="".join(it + "\r\n" for it in lines).encode("utf-8" if control else encoding),
+            input="".join(it + "\r\n" for it in lines).encode("utf-8" if CONTROL else encoding),
             env={**os.environ, "LEDGERPOST_TOKEN": new.token},
         )
         print(f"{form}, {len(lines)} lines:", (done.stdout + done.stderr).decode().strip())
-        refused += do(new, "me")["account"] != do(old, "me")["account"]
+        refused += new.do("me")["account"] != old.do("me")["account"]
 print(f"{refused} of 3 whole exports were refused")
 sys.exit(refused > 0)

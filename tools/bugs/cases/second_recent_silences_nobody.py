@@ -6,15 +6,16 @@ Nothing takes an approval back, so he goes on writing, unfolded. The same holds 
 --control: her first call has `recent` too.
 """
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 3 --stores 3") as net:
-    ada, bob = Person(net.nodes[0], "ada"), Person(net.nodes[0], "bob")
+    ada, bob = Person(net.nodes[0], "ada", rate=UNLIMITED), Person(net.nodes[0], "bob", rate=UNLIMITED)
     room = ada.do("create_community", name="Garden")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     bob.do("send", room=room, text="spam")
-    need(within(20, lambda: ada.history(room)), "set-up: the message did not come")
+    need(within(20, lambda: ada.messages(room)), "set-up: the message did not come")
     ada.do("set_rules", room=room, entry="approval", **({"recent": "1h"} if CONTROL else {}))
     second, _ = ada.ask("set_rules", room=room, entry="approval", recent="1h")
     sent, _ = bob.ask("send", room=room, text="more spam")

@@ -6,21 +6,18 @@ A community keeps only the last timeout of each member, so his message is now un
 --control: she gives him no second one.
 """
 
-import os
-from pathlib import Path
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import LEISURELY, Person
+from ..drivers.programs import old_release
+from ..drivers.steps import CONTROL, need, within
 
-import harness
-from chat_rooms import CONTROL
-from founded import network, ready
-from harness import need, within
-from record_rooms import Person, add, start
-
-with network() as net:
-    home, *_ = start(net, 3)
-    harness.BINARY = Path(os.environ["LEDGERPOST_OLD"])
-    old = add(net, "old")
+with Network() as net:
+    home, *_ = net.start(3, irc=False)
+    net.program = old_release()
+    old = net.launch("old", irc=False)
     ready(old)
-    ada, bob = Person(home, "ada"), Person(old, "bob")
+    ada, bob = Person(home, "ada", pace=LEISURELY), Person(old, "bob", pace=LEISURELY)
     room = ada.do("create_community", name="Garden")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     ada.do("time_out", room=room, who=bob.id, duration="1h")

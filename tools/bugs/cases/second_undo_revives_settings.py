@@ -10,14 +10,19 @@ of Bob then drops her own, later name. With --control Ada removes Bob without `u
 import sys
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.api import Json
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    nodes = start(net, 3)
+with Network() as net:
+    nodes = net.start(3)
     ada, bob, mal, dee = map(Person, nodes * 2, ("ada", "bob", "mal", "dee"))
     room = ada.room("Garden", bob, mal, dee, kind="public")
-    about = lambda: {it: ada.do("me")["rooms"][0][it] for it in ("name", "description", "open")}
+
+    def about() -> Json:
+        return {it: ada.do("me")["rooms"][0][it] for it in ("name", "description", "open")}
+
     ada.do("set_role", room=room, who=bob.id, role="owner")
     if "--rename" in sys.argv:
         ada.do("set_role", room=room, who=dee.id, role="owner")

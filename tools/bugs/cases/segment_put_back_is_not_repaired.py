@@ -5,16 +5,14 @@ and the two whose files are gone run `give-up`. The messages keep one copy, and 
 With --control the first store is stopped while its file is put back.
 """
 
-import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-control = "--control" in sys.argv
-with network() as net:
-    first, *others = everyone = stores(net)
-    need(net.fill(200, topics=16) == {201: 200}, "publishes were refused")
+with OperatedNetwork() as net:
+    first, *others = everyone = net.stores()
+    assume(net.fill(200, topics=16) == {201: 200}, "publishes were refused")
     time.sleep(2)
     for store in everyone:
         store.stop()
@@ -22,19 +20,19 @@ with network() as net:
     for store, segment in segments.items():
         segment.rename(store.home / "away")
         store.start()
-    need(within(30, lambda: all("refusing reads" in str(it.health()) for it in everyone)), "reads are not refused")
+    assume(within(30, lambda: all("refusing reads" in str(it.health()) for it in everyone)), "reads are not refused")
     time.sleep(20)
-    if control:
+    if CONTROL:
         first.stop()
     (first.home / "away").rename(segments[first])
-    if control:
+    if CONTROL:
         first.start()
-    need(within(60, first.ready), "the store did not take its file up")
+    assume(within(60, first.ready), "the store did not take its file up")
     within(30, lambda: net.copies() == {3: 200}, step=1)
     say("messages by their copies:", net.copies())
     for store in others:
         store.cli("give-up", store.id)
-    need(net.all_ready(), "the stores did not become ready")
+    assume(net.all_ready(), "the stores did not become ready")
     within(30, lambda: net.copies() == {3: 200}, step=1)
     short, (holes, _) = 200 - net.copies().get(3, 0), net.read()
-    verdict(short or holes, f"{short} of 200 messages lack three copies; holes in whole pages: {dict(holes)}")
+    finish(not short and not holes, f"{short} of 200 messages lack three copies; holes in whole pages: {dict(holes)}")

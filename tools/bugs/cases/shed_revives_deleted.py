@@ -11,14 +11,17 @@ With --control she does the same with an export that lists none.
 import os
 import sys
 import time
+from typing import Any
 
-from guards_rooms import CONTROL, Person, export, from_text
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.exports import export, from_text
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 4 --stores 3") as net:
     home, far = net.relays[0], net.stores[0]
-    ada, cy, fay, eve = (Person(home, it) for it in ("ada", "cy", "fay", "eve"))
-    bob = Person(far, "bob")
+    ada, cy, fay, eve = (Bot(home, it) for it in ("ada", "cy", "fay", "eve"))
+    bob = Bot(far, "bob")
     room = ada.do("create", name="Garden", kind="public")["room"]
     link = ada.do("link", room=room)["link"]
     for it in (bob, cy, fay):
@@ -30,10 +33,11 @@ with cluster("--nodes 4 --stores 3") as net:
 
     eve.do("import", account=export(eve, os.urandom(32), [from_text(link)[:-1]], 0 if CONTROL else 4000))
     eve.do("join", link=link) if CONTROL else eve.do("send", room=room, text="hi")
-    began, used = (
-        time.monotonic(),
-        lambda: next(it for it in home.call("GET", "/v1/users")[1]["users"] if it["name"] == "eve")["used"],
-    )
+    began = time.monotonic()
+
+    def used() -> Any:
+        return next(it for it in home.call("GET", "/v1/users")[1]["users"] if it["name"] == "eve")["used"]
+
     for turn in range(1, 6000):
         eve.do("rename", name=f"eve{turn}")
         time.sleep(0.012)
@@ -43,7 +47,7 @@ with cluster("--nodes 4 --stores 3") as net:
     need(CONTROL or used()["publish"] > 76e6, "set-up: too slow")
     ada.do("remove", room=room, who=eve.account, ban=True, purge=True)
     time.sleep(15)
-    late = Person(net.stores[1], "dee")
+    late = Bot(net.stores[1], "dee")
     late.do("join", link=link)
     wrong = 0
     for it in (ada, bob, late):

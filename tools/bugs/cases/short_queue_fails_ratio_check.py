@@ -8,24 +8,30 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from core_net import network, ready
-from harness import need
+from ..drivers.api import Json
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, need
 
-CONTROL, SENDERS = "--control" in sys.argv, 4
+SENDERS = 4
 
-with network(("impairment", 'rtt = "40ms"')) as net, ThreadPoolExecutor(SENDERS) as pool:
-    stores, relay = net.grow(*["20GB"] * 7), net.add(None)
-    relay.set("impairment", 'bottleneck = "40kB/s"')
-    relay.set("impairment", 'queue = "50ms"')
+with Network(("impairment", 'rtt = "40ms"'), bootstraps=3) as net, ThreadPoolExecutor(SENDERS) as pool:
+    stores, relay = net.grow(*["20GB"] * 7), net.add()
+    relay.configure("impairment", 'bottleneck = "40kB/s"')
+    relay.configure("impairment", 'queue = "50ms"')
     relay.start()
     ready(relay)
     time.sleep(10)
-    accounts = lambda: {store: it for store in stores if (it := store.peers().get(relay.id))}
+
+    def accounts() -> dict[Node, Json]:
+        return {store: it for store in stores if (it := store.peers().get(relay.id))}
+
     need(relay.publish("t", "hello")[0] == 201, "set-up: a small publish was refused")
     need(all(it["trusted"] for it in accounts().values()), "set-up: it is distrusted before the load")
-    end, failed, blamed = time.monotonic() + 100, {}, set()
+    end, blamed = time.monotonic() + 100, set()
+    failed: dict[Node, str] = {}
 
-    def send(n):
+    def send(n: int) -> None:
         while time.monotonic() < end:
             status, _ = relay.publish(f"t{n}", "x" * (1000 if CONTROL else 60_000))
             time.sleep(0.5 if status == 201 else 1)

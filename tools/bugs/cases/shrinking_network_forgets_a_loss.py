@@ -9,13 +9,14 @@ Nobody gives anything up or puts files back, so every page must be refused.
 import sys
 import time
 
-from core_net import network
-from harness import each, fill, missing
-from losses_net import CONTROL, cut_segment, start_refusing
+from ..drivers.history import fill, missing
+from ..drivers.losses import cut_segment, start_refusing
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, each
 
 TOPICS = [f"t{it}" for it in range(24)]
 
-with network() as net:
+with Network(bootstraps=3) as net:
     losers = net.grow(*["1GB"] * 3)
     acked = fill(losers, TOPICS, 96)
     time.sleep(3)

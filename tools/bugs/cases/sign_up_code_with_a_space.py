@@ -3,11 +3,12 @@
 --control: the code has no space.
 """
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    home, *_ = start(net, 3)
+with Network() as net:
+    home, *_ = net.start(3)
     admin = Person(home, "admin", home.token)
     code = admin.do("sign_up_link")["code"]
     status, answer = admin.insist("sign_up", code=code if CONTROL else f"{code} ", name="Zed")

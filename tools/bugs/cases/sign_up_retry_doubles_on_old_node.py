@@ -7,18 +7,23 @@ import socket
 import subprocess
 from contextlib import suppress
 
-from clients_net import Proxy
-from founded import network
-from harness import binary, need, within
-from leads_net import CONTROL, Person, finish, old_relay, start
+from ..drivers.api import Json
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.programs import BINARY
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    *_, here = start(net, 3, 1)
-    home = here if CONTROL else old_relay(net)
+with Network() as net:
+    *_, here = net.start(3, 1)
+    home = here if CONTROL else net.old_relay()
     code, line = Person(home, "admin", home.token).do("sign_up_link", uses=2)["code"], Proxy(home.api)
-    users = lambda: [it for it in home.call("GET", "/v1/users")[1]["users"] if it["name"].startswith("Grace")]
+
+    def users() -> list[Json]:
+        return [it for it in home.call("GET", "/v1/users")[1]["users"] if it["name"].startswith("Grace")]
+
     line.down.clear()
-    command = subprocess.Popen([binary(), "room", "sign-up", "--api", line.url, "--", code, "Grace"])
+    command = subprocess.Popen([BINARY, "room", "sign-up", "--api", line.url, "--", code, "Grace"])
     need(within(30, users), "set-up: the first try made no user")
     for link in list(line.links):
         with suppress(OSError):

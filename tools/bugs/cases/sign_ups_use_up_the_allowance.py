@@ -10,27 +10,24 @@ A bystander, who has read next to nothing, then gets 429. After a restart as fro
 """
 
 import collections
-import shutil
 import sys
 import time
+from collections import Counter
 
-from operator_rooms import User, need, node, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-CONTROL, DEFAULT, DEVICES = ("--" + it in sys.argv for it in ("control", "default", "devices"))
+DEFAULT, DEVICES = "--default" in sys.argv, "--devices" in sys.argv
 MOST, TOPICS = 12_000 if DEFAULT else 3_500, [f"t{n}" for n in range(8)]
 
-with network() as net:
+with OperatedNetwork() as net:
     for name in "abcde":
-        net.add(
-            name,
-            "founder" if name == "a" else name,
-            "20GB",
-            *([] if DEFAULT else ["--monthly-traffic", "100GB"]),
-            wait=0,
+        net.add_store(
+            name, "founder" if name == "a" else name, *([] if DEFAULT else ["--monthly-traffic", "100GB"]), wait=0
         )
-    home = node(net, "home")
-    need(net.all_ready(60), "the nodes did not become ready")
+    home = net.node("home")
+    assume(net.all_ready(60), "the nodes did not become ready")
     admin, bob, eve, guest = (
         User(home, "admin", home.token),
         User(home, "bob"),
@@ -39,10 +36,10 @@ with network() as net:
     )
     code = admin.do("sign_up_link", uses=MOST)["code"]
 
-    def pages():
+    def pages() -> Counter[int]:
         return collections.Counter(home.page(topic, token=bob.token)[0] for topic in TOPICS)
 
-    need(pages() == {200: len(TOPICS)}, "pages are refused from the start")
+    assume(pages() == {200: len(TOPICS)}, "pages are refused from the start")
     count, deadline = 0, time.monotonic() + (900 if DEFAULT else 150)
     while count < MOST and time.monotonic() < deadline and home.status()["standing"]["state"] == "ok":
         for _ in range(10):
@@ -64,7 +61,7 @@ with network() as net:
     )
 
     home.stop()
-    home.home = shutil.move(home.home, net.folder / "rebooted")
+    home.home = home.home.rename(net.folder / "rebooted")
     home.config, home.data = home.home / "node.toml", home.home / "data"
     is_ready = within(20, home.start().ready)
     say(
@@ -74,8 +71,7 @@ with network() as net:
         home.publish("t0", "hello", token=bob.token)[0],
     )
     refused = len(TOPICS) - answers[200]
-    verdict(
-        refused or not is_ready,
-        f"after {count} {'revoked devices' if DEVICES else 'new users'} the node had read {megabytes} MB, "
-        f"{refused} of a bystander's {len(TOPICS)} pages were refused, and after a reboot it is {'' if is_ready else 'not '}ready",
+    finish(
+        not refused and is_ready,
+        f"after {count} {'revoked devices' if DEVICES else 'new users'} the node had read {megabytes} MB, {refused} of a bystander's {len(TOPICS)} pages were refused, and after a reboot it is {'' if is_ready else 'not '}ready",
     )

@@ -13,13 +13,14 @@ import json
 import sys
 import time
 
-from harness import Node, cluster, need
-from talk import Irc, add_user
+from ..drivers.api import Api, Json
+from ..drivers.cluster import cluster
+from ..drivers.irc import Irc
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need
 
-control = "--control" in sys.argv
 
-
-def chat(node, call, **fields):
+def chat(node: Api, call: str, **fields: object) -> Json:
     status, reply = node.call("POST", f"/v1/chat/{call}", json.dumps(fields), {"Content-Type": "application/json"})
     need(status in (200, 201), f"set-up: {call} got {status} {reply}")
     return reply
@@ -27,12 +28,12 @@ def chat(node, call, **fields):
 
 with cluster("--nodes 3 --stores 3") as net:
     node = net.nodes[0]
-    ada = add_user(node, "ada")
-    if control:
-        bob = add_user(node, "bob")
+    ada = User(node, "ada")
+    if CONTROL:
+        bob = User(node, "bob")
     else:
         made = chat(node, "sign_up", code=chat(node, "sign_up_link")["code"], name="Bob")
-        bob = Node({**node.__dict__, "token": made["token"]})
+        bob = User(node, token=made["token"])
     room = chat(ada, "create", name="Garden", kind="public")["room"]
     chat(bob, "join", link=chat(ada, "link", room=room)["link"])
     irc, channel = Irc(ada), f"&garden-{room[:8]}"
@@ -40,13 +41,12 @@ with cluster("--nodes 3 --stores 3") as net:
     names = [line for line in irc.ask(f"NAMES {channel}") if " 353 " in line][-1].rsplit(" :", 1)[1].split()
     nick = next(name for name in names if name != "@ada")
     irc.ask(f"PRIVMSG {channel} :@{nick} are you there?")
-    who = chat(bob, "me")["account"] if control else nick
+    who = chat(bob, "me")["account"] if CONTROL else nick
     irc.ask(f"PRIVMSG RoomServ :set-role {room} {who} moderator")
     time.sleep(2)
     seen = chat(bob, "me")["rooms"][0]
     need(seen["unread"] == 1, f"set-up: {seen['unread']} unread")
     print(
-        f"by the nick {nick} that NAMES lists: {seen['mentions']} of 1 mentions arrived, "
-        f"and after RoomServ's set-role moderator he is a {seen['role']}"
+        f"by the nick {nick} that NAMES lists: {seen['mentions']} of 1 mentions arrived, and after RoomServ's set-role moderator he is a {seen['role']}"
     )
     sys.exit(seen["mentions"] != 1 or seen["role"] != "moderator")

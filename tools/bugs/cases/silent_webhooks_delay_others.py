@@ -8,17 +8,16 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from chat_rooms import CONTROL, Person
-from clients_net import background
-from harness import cluster, each, need
-from leads_net import finish
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, background, each, finish, need
 
 ACCOUNTS = 400
 crowd_is_called, bob_is_called = threading.Event(), threading.Event()
 
 
 class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
+    def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
         (bob_is_called if self.path == "/bob" else crowd_is_called).set()
         time.sleep(0 if CONTROL or self.path == "/bob" else 60)
@@ -37,12 +36,12 @@ site = f"http://127.0.0.1:{server.server_port}"
 loopback = 'api.notifications.allowed_networks=["127.0.0.1/32"]'
 with cluster(f"--nodes 4 --stores 3 --set ledger.allowances=false --set {loopback}") as net:
     node = net.relays[0]
-    ada = Person(node, "ada")
+    ada = Person(node, "ada", rate=UNLIMITED)
     hall, garden = (ada.do("create", name=name, kind="public")["room"] for name in ("Hall", "Garden"))
     links = {room: ada.do("link", room=room)["link"] for room in (hall, garden)}
 
-    def listen(name, room):
-        person = Person(node, name)
+    def listen(name: str, room: str) -> None:
+        person = Person(node, name, rate=UNLIMITED)
         person.do("join", link=links[room])
         person.do("notify", room=room, level="all")
         person.do("add_webhook", url=f"{site}/{name}")

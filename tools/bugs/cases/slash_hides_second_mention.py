@@ -6,14 +6,16 @@ With --control a comma stands between the names.
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from harness import cluster
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    cy, bob, ada = (Person(node, name) for node, name in zip(net.nodes, ["cy", "bob", "ada"]))
+    cy, bob, ada = (Person(node, name, rate=UNLIMITED) for node, name in zip(net.nodes, ["cy", "bob", "ada"]))
     room = cy.do("create", name="Office")["room"]
     link = cy.do("link", room=room)["link"]
-    bob.do("join", link=link), ada.do("join", link=link)
+    bob.do("join", link=link)
+    ada.do("join", link=link)
     sent = cy.do("send", room=room, text=f"@bob{',' if CONTROL else '/'}@ada can one of you look?")["id"]
     missed = sum(
         not it.do("messages", room=room, around=sent, limit=1)["messages"][0]["mentions_me"] for it in (bob, ada)

@@ -7,23 +7,24 @@ least half as many through, but they get almost none: the node lets all in, they
 import collections
 import sys
 import time
-from pathlib import Path
+from collections import Counter
 
-from harness import cluster, each, need
-from suspects_drivers import CONTROL, restart
+from ..drivers.cluster import cluster
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 6 --stores 5 --rtt-ms 20") as net:
     (relay,) = net.relays
-    config = Path(relay.config)
+    config = relay.config
     uplink = 'uplink = "115kB/s"\n' if "--declared" in sys.argv else ""
     config.write_text(uplink + config.read_text().replace('queue = "0s"', 'queue = "200ms"\nbottleneck = "125kB/s"'))
-    restart(relay)
+    relay.restart()
     time.sleep(10)
 
-    def rate(senders, seconds):
-        end, answers = time.monotonic() + seconds, collections.Counter()
+    def rate(senders: int, seconds: float) -> float:
+        end = time.monotonic() + seconds
+        answers: Counter[tuple[int, str]] = collections.Counter()
 
-        def send(n):
+        def send(n: int) -> None:
             while time.monotonic() < end:
                 status, answer = relay.publish(f"t{n}", "x" * 20_000)
                 answers[status, answer.get("message", "")[:70]] += 1

@@ -12,40 +12,42 @@ import sys
 import time
 from collections import Counter
 
-from core_net import network, ready
-from disks_net import HERE, library
-from harness import each, need, within
+from ..drivers.api import Json
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.programs import library
+from ..drivers.steps import CONTROL, each, need, within
 
-SYNC_MS = "0" if "--control" in sys.argv else "300"
+SYNC_MS = "0" if CONTROL else "300"
 
 
-def set_clocks(seconds):
+def set_clocks(seconds: int) -> None:
     with open(skew, "r+b") as file:
         file.write(struct.pack("q", seconds))
 
 
-def publish(topic):
-    return writer.publish(topic, "twice", **{"Idempotency-Key": "k"})[0]
+def publish(topic: str) -> int:
+    return writer.publish(topic, "twice", key="k")[0]
 
 
-def listen_and_retry(at):
+def listen_and_retry(at: int) -> list[Json] | None:
     time.sleep(2.5 + at / 16)
     heard = reader.listen(topics[at])
     return heard if publish(topics[at]) == 201 else None
 
 
-def count(heard, text):
+def count(heard: list[Json], text: str) -> int:
     return sum(it.get("text") == text for it in heard)
 
 
-with network(("ledger", "allowances = false")) as net:
+with Network(("ledger", "allowances = false"), bootstraps=3) as net:
     *stores, writer, reader = net.grow(*["1GB"] * 5, None, None)
     names = [f"t{it}" for it in range(400)]
     groups = each(lambda topic: frozenset(net.homes(writer, topic)), names, 4)
     homes = Counter(groups).most_common(1)[0][0]
     topics = [topic for topic, group in zip(names, groups) if group == homes][:64]
     (skew := net.folder / "skew").write_bytes(bytes(8))
-    shims = " ".join(library(net, HERE / it) for it in ("skew.c", "slow_sync.c"))
+    shims = " ".join(library(net.folder, it) for it in ("skew.c", "slow_sync.c"))
     for store, delay in zip(homes, ("0", SYNC_MS, SYNC_MS)):
         store.stop()
         store.env = {"LD_PRELOAD": shims, "SKEW_FILE": str(skew), "SYNC_MS": delay}

@@ -4,32 +4,28 @@ That is 600 kB/s, and one sync could cover all that waits. `--control` has quick
 With `small` the same bytes come in messages of 5 kB, which fails in only some runs. With `--slower` a sync takes 300 ms.
 """
 
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from ops import network, say
+from ..drivers.operators import OperatedNetwork
+from ..drivers.programs import library
+from ..drivers.steps import CONTROL, say
 
 SIZE, RATE, SECONDS = (5000, 120, 15) if "small" in sys.argv else (60_000, 10, 15)
-with network() as net:
-    library = net.folder / "slow_sync.so"
-    subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-o", library, (Path(__file__).parents[1] / "drivers/slow_sync.c")],
-        check=True,
-    )
+with OperatedNetwork() as net:
     disk = {
-        "LD_PRELOAD": str(library),
-        "SYNC_MS": "0" if "--control" in sys.argv else "300" if "--slower" in sys.argv else "200",
+        "LD_PRELOAD": library(net.folder, "slow_sync.c"),
+        "SYNC_MS": "0" if CONTROL else "300" if "--slower" in sys.argv else "200",
     }
-    net.invite("b"), net.invite("c")
+    net.invite("b")
+    net.invite("c")
     stores = [net.join(name, operator).start(disk) for name, operator in zip("abc", ["founder", "b", "c"])]
     assert net.all_ready(90) and net.fill(20) == {201: 20}, "set-up: the network does not serve"
     time.sleep(3)
     began = time.monotonic()
 
-    def publish(n):
+    def publish(n: int) -> None:
         time.sleep(max(0, began + n / RATE - time.monotonic()))
         net.write(stores[n % 3], f"t{n % 32}", SIZE)
 

@@ -8,38 +8,39 @@ such publish. With --control the slow topic's senders use another relay."""
 import collections
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from core_net import network, ready
-from harness import need
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, need
 
-with network(("impairment", 'rtt = "40ms"')) as net, ThreadPoolExecutor(64) as pool:
-    *_, relay, other = net.grow(*["20GB"] * 12, None, None)
+with Network(("impairment", 'rtt = "40ms"'), bootstraps=3) as net, ThreadPoolExecutor(64) as pool:
+    relay, other = net.grow(*["20GB"] * 12, None, None)[-2:]
     time.sleep(3)
     slow = net.homes(relay, "slow")
     sound = [f"t{n}" for n in range(100) if not set(net.homes(relay, f"t{n}")) & set(slow)]
     need(sound, "set-up: no topic has only sound homes")
     for store in slow:
         store.stop()
-        store.set("impairment", 'disk = "40kB/s"')
+        store.configure("impairment", 'disk = "40kB/s"')
         store.start()
         ready(store)
     for _ in range(20):
         need(relay.publish(sound[0], "x" * 5000)[0] == 201, "set-up: a publish was refused")
     end = time.monotonic() + 40
 
-    def upload(node):
+    def upload(node: Node) -> None:
         while time.monotonic() < end:
             time.sleep(node.publish("slow", "x" * 60_000)[0] != 201)
 
-    def bystander(topic):
+    def bystander(topic: str) -> tuple[int, str | None, float]:
         began = time.monotonic()
         status, answer = relay.publish(topic, "x" * 5000)
         return status, answer.get("message"), time.monotonic() - began
 
     for _ in range(6):
-        pool.submit(upload, other if "--control" in sys.argv else relay)
-    calls = []
+        pool.submit(upload, other if CONTROL else relay)
+    calls: list[Future[tuple[int, str | None, float]]] = []
     while time.monotonic() < end:
         calls.append(pool.submit(bystander, sound[len(calls) % len(sound)]))
         time.sleep(0.2)

@@ -6,16 +6,17 @@ comes back. She is on the list, and has no invitation. With --control Ada's cloc
 
 import time
 
-from founded import network, ready
-from harness import within
-from leads_net import CONTROL, Person, add, finish, start
-from suspects_drivers import Clock
+from ..drivers.clocks import Clock
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, within
 
-with network() as net:
+with Network() as net:
     clock = Clock(net.folder)
     clock.set(0 if CONTROL else -10)
-    store, *_, there = start(net, 3, 1)
-    slow = add(net, "slow", env=clock.env)
+    store, *_, there = net.start(3, 1)
+    slow = net.launch("slow", env=clock.env)
     ready(slow)
     ada, bob, cy = Person(slow, "ada"), Person(store, "bob"), Person(there, "cy")
     room = ada.room("Garden", bob)

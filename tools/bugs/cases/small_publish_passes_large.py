@@ -9,14 +9,15 @@ import asyncio
 import sys
 import time
 
-from core_net import network, ready
-from harness import need, within
-from stress_ws import Link
+from ..drivers.network import Network
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, need, within
+from ..drivers.websocket import Link, allow_many_files
 
-SIZE, TRIALS = 3000 if "--control" in sys.argv else 9000, 4
+SIZE, TRIALS = 3000 if CONTROL else 9000, 4
 
 
-async def send(node, topic):
+async def send(node: Node, topic: str) -> None:
     link = await Link.open(node)
     for tag, size in enumerate((SIZE, SIZE, 10), 1):
         link.send(type="publish", tag=tag, topic=topic, text=str(tag).ljust(size))
@@ -26,7 +27,7 @@ async def send(node, topic):
     need(all(it["type"] == "published" for it in answers), f"set-up: {answers}")
 
 
-def trial(writer, reader, topic):
+def trial(writer: Node, reader: Node, topic: str) -> str:
     writer.stop()
     writer.start()
     ready(writer)
@@ -38,7 +39,8 @@ def trial(writer, reader, topic):
     return "".join(it["text"][0] for it in heard)
 
 
-with network(("impairment", 'rtt = "40ms"')) as net:
+allow_many_files()
+with Network(("impairment", 'rtt = "40ms"'), bootstraps=3) as net:
     *_, writer, reader = net.grow(*["20GB"] * 5, None, None)
     orders = [trial(writer, reader, f"t{n}") for n in range(TRIALS)]
     swapped = sum(it != "123" for it in orders)

@@ -8,15 +8,18 @@ import shutil
 import sys
 import threading
 import time
+from pathlib import Path
 
-from core_net import Store, network
-from harness import missing, within
-from losses_net import TOPICS, copy
+from ..drivers.history import Acked, missing
+from ..drivers.losses import TOPICS, copy
+from ..drivers.network import Network
+from ..drivers.node import Node
+from ..drivers.steps import within
 
-acked = {}
+acked: Acked = {}
 
 
-def publish(store, done):
+def publish(store: Node, done: threading.Event) -> None:
     for number in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
         topic, text = TOPICS[number % 3], f"{time.time()}"
         status, reply = store.publish(topic, text)
@@ -25,21 +28,21 @@ def publish(store, done):
         time.sleep(0.01)
 
 
-def move(folder):
+def move(folder: Path) -> None:
     folder.rename(aside := folder.with_name("aside"))
     copy(aside, folder)
     shutil.rmtree(aside)
 
 
-with network() as net:
+with Network(bootstraps=3) as net:
     stores = net.grow(*["1GB"] * 3)
-    faults = [(Store.crash, None), (Store.power_cut, None), (Store.stop, "log"), (Store.crash, "log")]
-    for end, moved in [*faults, (Store.power_cut, "."), (Store.stop, ".")]:
+    faults = [(Node.crash, None), (Node.power_cut, None), (Node.stop, "log"), (Node.crash, "log")]
+    for end, moved in [*faults, (Node.power_cut, "."), (Node.stop, ".")]:
         done, before = threading.Event(), len(acked)
         clients = [threading.Thread(target=publish, args=(it, done), daemon=True) for it in stores * 2]
         for client in clients:
             client.start()
-        within(30, lambda enough=before + 100: len(acked) > enough)
+        within(30, lambda: len(acked) > before + 100)
         for store in stores:
             end(store)
         done.set()
@@ -50,5 +53,5 @@ with network() as net:
                 move(store.data / moved)
             store.start()
         if not within(40, lambda: all(it.ready() for it in stores) and missing(stores, acked) == 0):
-            sys.exit(f"pages are not whole after {end.__name__}, moving {moved}: {stores[0].health()}")
+            sys.exit(f"pages are not whole after {end.__name__}, moving {moved}: {stores[0].health()[1]}")
     print(f"pages have all {len(acked)} acknowledged messages")

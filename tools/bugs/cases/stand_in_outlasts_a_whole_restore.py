@@ -5,39 +5,40 @@ confirms and adds users of their names. He revokes Grace's stand-in, and adds ye
 `accounts.db` of their time. Later `users.db` is lost. With --control he puts back only the users' files."""
 
 import shutil
-import sys
 
-from operator_rooms import User, mislay_users, need, node, put_users_back, readmit, stores, verdict
-from ops import network
+from ..drivers.backups import mislay_users, put_users_back, readmit
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     admin = User(relay, "admin", relay.token)
     made = admin.do("sign_up", code=admin.do("sign_up_link")["code"], name="bob")
     people = [User(relay, "grace"), User(relay, made["user"], made["token"])]
     for it in people:
         it.do("create", name="Own")
     accounts = [it.caught_up()["account"] for it in people]
-    need(relay.cli("backup", net.folder / "backup").returncode == 0, "no backup")
+    assume(relay.cli("backup", net.folder / "backup").returncode == 0, "no backup")
     shutil.copy(net.folder / "backup/accounts.db", net.folder)
 
     mislay_users(relay)
     stand_ins = [User(relay, it.name).caught_up()["account"] for it in people]
-    need(relay.cli("user", "revoke", "grace").returncode == 0, "the stand-in was not revoked")
+    assume(relay.cli("user", "revoke", "grace").returncode == 0, "the stand-in was not revoked")
     stand_ins.append(User(relay, "grace").caught_up()["account"])
     faults = ["a namesake has an account"] * bool(set(stand_ins) & set(accounts))
 
-    def check(when):
+    def check(when: str) -> None:
         for it, account in zip(people, accounts):
             me = it.caught_up()
             faults.extend([f"{it.name} {when}"] * ((me["account"], len(me["rooms"])) != (account, 1)))
 
-    put_users_back(relay, *([] if "--control" in sys.argv else ["accounts.db"]))
+    put_users_back(relay, *([] if CONTROL else ["accounts.db"]))
     check("after the restore")
     relay.stop()
     (relay.home / "users.db").unlink()
     readmit(relay)
     check("after the later loss")
-    verdict(faults, f"strangers to their rooms: {faults}")
+    finish(not faults, f"strangers to their rooms: {faults}")

@@ -3,12 +3,12 @@
 --control: all three stores stay up, and the node is ready.
 """
 
-from founded import network
-from harness import ledgerpost, need, within
-from leads_net import CONTROL, finish, start
+from ..drivers.network import Network
+from ..drivers.programs import ledgerpost
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    home, *others = start(net, 3)
+with Network() as net:
+    home, *others = net.start(3)
     if not CONTROL:
         for store in others:
             store.kill()

@@ -7,17 +7,22 @@ With --control the Python package does the same. It needs `npm ci` in web/.
 """
 
 import json
-import os
+import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
-from clients_net import Proxy, python_client
-from harness import binary, cluster, need, walk
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.history import whole
+from ..drivers.people import User
+from ..drivers.programs import BINARY, python_client
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, need
+from ..drivers.typescript import WEB, client_env, typescript_program
 
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -30,7 +35,7 @@ process.exit();
 class Losing(Proxy):
     """Breaks for good just after it has passed on a request that is longer than any other, without its answer."""
 
-    def pump(self, source, sink, gate, client):
+    def pump(self, source: socket.socket, sink: socket.socket, gate: threading.Event, client: socket.socket) -> None:
         with suppress(OSError):
             while data := source.recv(65536):
                 self.refuses |= gate is self.up and len(data) > 2000
@@ -41,38 +46,28 @@ class Losing(Proxy):
                     return self.cut()
 
 
-web, text = Path.cwd() / "web", "pay " * 1000
+text = "pay " * 1000
 with cluster("--nodes 4 --stores 3") as net, tempfile.TemporaryDirectory() as scratch:
     relay = net.relays[0]
-    ada = add_user(relay, "ada")
+    ada = User(relay, "ada")
 
-    def run(*command):
-        env = {**os.environ, "LEDGERPOST_API": Losing(relay.api).url, "LEDGERPOST_TOKEN": ada.token}
-        return subprocess.run(command, cwd=web, env=env, capture_output=True, text=True, timeout=90).stderr.strip()
+    def run(*command: str | Path) -> str:
+        env = client_env(Losing(relay.api).url, ada.token)
+        return subprocess.run(command, cwd=WEB, env=env, capture_output=True, text=True, timeout=90).stderr.strip()
 
-    if "--control" in sys.argv:
+    if CONTROL:
         lp, errors = python_client(), {"python": ""}
         try:
             lp.Client(Losing(relay.api).url, ada.token, patience=5).publish("python", text)
         except lp.LedgerpostError as error:
             errors["python"] = f"{error.code}: {error}"[:70]
     else:
-        need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
-        (program := Path(scratch) / "pay.mjs").write_text(PROGRAM.replace('"pay"', json.dumps(text)))
         errors = {
-            "typescript": run(
-                "node",
-                "--experimental-websocket",
-                "--no-warnings",
-                "--import",
-                "tsx",
-                program,
-                web / "src/client/index.ts",
-            ),
-            "rust": run(binary(), "publish", "rust", text, "--retry-for", "5s"),
+            "typescript": run(*typescript_program(scratch, PROGRAM.replace('"pay"', json.dumps(text)))),
+            "rust": run(BINARY, "publish", "rust", text, "--retry-for", "5s"),
         }
     need(
-        all(errors.values()) and all(len(walk([relay], topic)) == 1 for topic in errors),
+        all(errors.values()) and all(len(whole([relay], topic)) == 1 for topic in errors),
         f"set-up: not stored, or no error: {errors}",
     )
     print("each message is stored; " + "; ".join(f"{client} said {error!r}" for client, error in errors.items()))

@@ -9,13 +9,13 @@ import shutil
 import sys
 import time
 
-from operator_rooms import need, stores, verdict
-from ops import network, say
+from ..drivers.operators import OperatedNetwork
+from ..drivers.steps import CONTROL, assume, finish, say
 
-with network() as net:
-    store, other, _ = stores(net)
-    need(net.fill(20) == {201: 20}, "publishes were refused")
-    if "--control" in sys.argv:
+with OperatedNetwork() as net:
+    store, other, _ = net.stores()
+    assume(net.fill(20) == {201: 20}, "publishes were refused")
+    if CONTROL:
         store.stop()
     log, away = store.data / "log", net.folder / "away"
     if "--folder" in sys.argv:
@@ -27,14 +27,14 @@ with network() as net:
         shutil.copy2(segment, away)
         segment.unlink()
         segment.symlink_to(away)
-    if "--control" in sys.argv:
+    if CONTROL:
         store.start()
-        need(net.all_ready(), "the store did not catch up")
-    began, short, last = time.monotonic(), 0, 0
+        assume(net.all_ready(), "the store did not catch up")
+    began, short, last = time.monotonic(), 0, 0.0
     while time.monotonic() < began + 30:
         status, receipt = other.publish("general", "Hello")
         if status == 201 and store.id in receipt["copies"] and receipt["id"] not in store.held():
             short, last = short + 1, time.monotonic() - began
         time.sleep(0.1)
     say("health:", store.health())
-    verdict(short, f"{short} receipts name a store whose log lacks the message, the last after {last:.1f} s")
+    finish(not short, f"{short} receipts name a store whose log lacks the message, the last after {last:.1f} s")

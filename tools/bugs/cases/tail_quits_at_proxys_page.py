@@ -12,9 +12,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from chat_rooms import CONTROL, Person
-from flaky_proxy import Proxy
-from harness import binary, cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.programs import BINARY
+from ..drivers.proxies import FrontProxy
+from ..drivers.steps import CONTROL, need, within
+from ..drivers.typescript import NODE
 
 PYTHON = """
 import os, sys, ledgerpost
@@ -31,28 +34,19 @@ const { Client } = await import("./src/client/index.ts");
 const client = await Client.connect({ url: process.argv[1], token: process.env.LEDGERPOST_TOKEN });
 for await (const message of await client.subscribe("general")) console.log(message.text);
 """
-COMMANDS = {
-    "tail": [binary(), "tail", "general", "--api"],
-    "room tail": [binary(), "room", "tail", "--api"],
+COMMANDS: dict[str, list[str | Path]] = {
+    "tail": [BINARY, "tail", "general", "--api"],
+    "room tail": [BINARY, "room", "tail", "--api"],
     "Python": [sys.executable, "-c", PYTHON],
     "Python's rooms": [sys.executable, "-c", PYTHON_ROOMS],
-    "TypeScript": [
-        "node",
-        "--experimental-websocket",
-        "--no-warnings",
-        "--import",
-        "tsx",
-        "--input-type=module",
-        "-e",
-        TYPESCRIPT,
-    ],
+    "TypeScript": [*NODE, "--input-type=module", "-e", TYPESCRIPT],
 }
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net, tempfile.TemporaryDirectory() as scratch:
-    ada, bob = Person(net.nodes[0], "ada"), Person(net.nodes[1], "bob")
+    ada, bob = Person(net.nodes[0], "ada", rate=UNLIMITED), Person(net.nodes[1], "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
-    proxy, tails = Proxy(bob.node.api), {}
+    proxy, tails = FrontProxy(bob.node.api), {}
     for name, command in COMMANDS.items():
         path = Path(scratch, name)
         tails[path] = subprocess.Popen(
@@ -60,20 +54,24 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net, tempf
             cwd="web",
             stdout=path.open("w"),
             stderr=subprocess.STDOUT,
-            env={**os.environ, "LEDGERPOST_TOKEN": bob.link.token},
+            env={**os.environ, "LEDGERPOST_TOKEN": bob.token},
         )
 
-    def say(text):
-        need(ada.link.publish("general", text)[0] == 201, "set-up: a publish was refused")
+    def say(text: str) -> None:
+        need(ada.publish("general", text)[0] == 201, "set-up: a publish was refused")
         ada.do("send", room=room, text=text)
 
-    def lacking(text):
+    def lacking(text: str) -> list[Path]:
         return [path for path in tails if text not in path.read_text()]
 
     try:
-        need(
-            within(30, lambda: say("first") or time.sleep(1) or not lacking("first")), "set-up: the tails did not start"
-        )
+
+        def have_started() -> bool:
+            say("first")
+            time.sleep(1)
+            return not lacking("first")
+
+        need(within(30, have_started), "set-up: the tails did not start")
         proxy.cut(502 if CONTROL else 200 if "--portal" in sys.argv else 401 if "--password" in sys.argv else 404)
         say("meanwhile")
         time.sleep(5)

@@ -5,12 +5,12 @@
 
 import signal
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    home, *_ = start(net, 3)
+with Network() as net:
+    home, *_ = net.start(3)
     thief, file = Person(home, "admin", home.token), home.home / "admin.token"
     code = thief.do("sign_up_link")["code"]
     file.unlink()
@@ -19,6 +19,6 @@ with network() as net:
     admin = Person(home, "admin", file.read_text().strip())
     if CONTROL:
         admin.do("close_sign_ups")
-    status, _ = thief.insist("sign_up", code=code, name="Thief")
+    status = thief.insist("sign_up", code=code, name="Thief")[0]
     need(status == 200 or 400 <= status < 429, f"set-up: the sign-up got {status}")
     finish(status != 200, f"a sign-up by the thief's link gets {status}")

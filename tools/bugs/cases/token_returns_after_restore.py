@@ -14,51 +14,52 @@ import secrets
 import signal
 import sys
 import time
-from pathlib import Path
-from unittest.mock import patch
 
-from founded import network, ready
-from harness import Node, need, within
-from suspects_drivers import CONTROL, Person, copy, restart, stop
+from ..drivers.api import Api
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import BRISK, UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 
-def revived(case):
-    with network() as net:
-        stores = net.stores(3, "--store", "1GB")
+def revived(case: str) -> bool:
+    with Network() as net:
+        stores = net.grow(*["1GB"] * 3)
         if case == "late":
             for store in stores:
-                config = Path(store.config)
+                config = store.config
                 config.write_text(config.read_text().replace("\n[store]\n", '\n[store]\nretention = "20s"\n'))
-                restart(store)
-        with patch.object(Node, "start"):
-            first = net.add("home")
-        first.child = stores[0].child
+                store.restart()
+        first = net.add(name="home")
         if case == "unused":
-            node = copy(net, first, "server")
+            node = net.move(first, "server")
             node.start()
         else:
             first.start()
             node = first
         ready(node)
-        ada = Person(node, "ada")
+        ada = Person(node, "ada", pace=BRISK, rate=UNLIMITED)
         if case != "unused":
-            stop(first)
-            node = copy(net, first, "server")
-            node.start(), ready(node)
+            first.stop()
+            node = net.move(first, "server")
+            ready(node.start())
             need(within(20, lambda: node.call("POST", "/v1/users-confirmation")[0] < 300), "set-up: no confirmation")
 
         need(node.call("DELETE", "/v1/users/ada")[0] == 204, "set-up: the revocation failed")
         node.token = secrets.token_hex(24)
-        Path(node.config).with_name("admin.token").write_text(node.token + "\n")
+        node.config.with_name("admin.token").write_text(node.token + "\n")
         node.child.send_signal(signal.SIGHUP)
-        is_told = lambda: (it := node.call("GET", "/v1/status"))[0] == 200 and not it[1].get("revocations_owed")
+
+        def is_told() -> bool:
+            return (it := node.call("GET", "/v1/status"))[0] == 200 and not it[1].get("revocations_owed")
+
         time.sleep(3)
         need(
             within(20, is_told) and first.call("GET", "/v1/users")[0] == 401, "set-up: the admin token was not replaced"
         )
-        stop(node)
+        node.stop()
 
-        back = copy(net, first, "new") if CONTROL or case == "late" else first
+        back = net.move(first, "new") if CONTROL or case == "late" else first
         if case == "late" and not CONTROL:
             time.sleep(60)
         for store in stores if case == "moved" else []:
@@ -67,7 +68,7 @@ def revived(case):
         need(within(20, lambda: back.call("GET", "/v1/health")[0]), "set-up: the node did not start")
         time.sleep(15)
         # A thief has the tokens, and none of the node's files.
-        thief, eve = Node({"api": first.api, "token": first.token}), json.dumps({"name": "eve"})
+        thief, eve = Api(first.api, first.token), json.dumps({"name": "eve"})
         admin = thief.call("POST", "/v1/users", eve)[0]
         user = ada.ask("export")[0]
         print(

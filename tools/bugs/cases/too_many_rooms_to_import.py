@@ -8,18 +8,22 @@ With --control the calls near the limit are made one at a time.
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, each, need
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, each, need
 
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     old, new = net.relays
-    ada = Person(old, "ada")
-    create = lambda _: ada.ask("create", name="Room", kind="public")[0]
+    ada = Person(old, "ada", rate=UNLIMITED)
+
+    def create(_: object) -> int:
+        return ada.ask("create", name="Room", kind="public")[0]
+
     each(create, range(990), threads=8)
     each(create, range(40), threads=1 if CONTROL else 20)
     rooms = len(ada.do("me")["rooms"])
     need(rooms >= 1000, f"set-up: only {rooms} rooms were made")
-    status, answer = Person(new, "ada").ask("import", account=ada.do("export")["account"])
+    status, answer = Person(new, "ada", rate=UNLIMITED).ask("import", account=ada.do("export")["account"])
     print(f"the import answers {answer}")
 print(f"rooms={rooms} import_status={status}")
 sys.exit(rooms > 1000 or status != 200)

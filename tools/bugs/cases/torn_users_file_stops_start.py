@@ -7,35 +7,36 @@ import json
 import os
 import signal
 import subprocess
-import sys
 from itertools import count
 from pathlib import Path
 
-from operator_rooms import User, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    others = stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
-    User(relay, "ann"), User(relay, "eve")
-    need(relay.cli("user", "revoke", "eve").returncode == 0, "she was not revoked")
+with OperatedNetwork() as net:
+    others = net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
+    User(relay, "ann")
+    User(relay, "eve")
+    assume(relay.cli("user", "revoke", "eve").returncode == 0, "she was not revoked")
     relay.stop()
     for it in others:
         it.child.send_signal(signal.SIGSTOP)
     trace, confirmed, faults, tried = net.folder / "trace", {"ann"}, [], 0
 
-    def names():
+    def names() -> set[str] | None:
         """None if the node has ended."""
         within(20, lambda: not relay.running() or relay.call("GET", "/v1/users", timeout=0.5)[0] == 200)
         return {it["name"] for it in relay.call("GET", "/v1/users")[1]["users"]} if relay.running() else None
 
     for call in ["pread64", "pwrite64", "fsync"]:
         for number in count(1):
-            fault = [] if "--control" in sys.argv else ["-e", f"inject={call}:error=EIO:when={number}"]
+            fault = [] if CONTROL else ["-e", f"inject={call}:error=EIO:when={number}"]
             files = [word for name in ("users.db", "users.db-journal") for word in ("-P", relay.home / name)]
-            command = ["strace", "-fo", trace, "-e", f"trace={call}", *files, *fault, relay.binary, "node"]
-            relay.child = subprocess.Popen([*command, "--config", relay.config], stderr=subprocess.DEVNULL)
+            command = ["strace", "-fo", trace, "-e", f"trace={call}", *files, *fault, relay.program, "node"]
+            relay.process = subprocess.Popen([*command, "--config", relay.config], stderr=subprocess.DEVNULL)
             found, name = [names()], f"u{call}-{number}"
             if found[0] is not None:
                 status, _ = relay.call("POST", "/v1/users", json.dumps({"name": name}))
@@ -57,5 +58,5 @@ with network() as net:
             if "INJECTED" not in trace.read_text():
                 break
             tried += 1
-    need(tried >= 15 or "--control" in sys.argv, f"only {tried} calls failed")
-    verdict(faults, f"of {tried} failed calls, these cost a user, a revocation or a start: {faults}")
+    assume(tried >= 15 or CONTROL, f"only {tried} calls failed")
+    finish(not faults, f"of {tried} failed calls, these cost a user, a revocation or a start: {faults}")

@@ -3,12 +3,11 @@
 --control: one keeper fails.
 """
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, finish, start
+from ..drivers.network import Network
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    *stores, relay = start(net, 5, 1)
+with Network() as net:
+    *stores, relay = net.start(5, 1)
     need(relay.publish("general", "hello")[0] == 201, "set-up: a publish was refused")
     for store in stores[-1 if CONTROL else -2 :]:
         store.kill()

@@ -12,20 +12,21 @@ It needs `npm ci` in web/.
 """
 
 import json
-import os
 import random
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
-from pathlib import Path
 
-from clients_net import Proxy, background
-from harness import cluster, need, within
-from talk import Socket, add_user
+from ..drivers.cluster import cluster
+from ..drivers.people import User
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, background, collect, need, within
+from ..drivers.typescript import WEB, client_env, typescript_program
+from ..drivers.websocket import Socket
 
-AHEAD = 0 if "--control" in sys.argv else 300_000
+AHEAD = 0 if CONTROL else 300_000
 OUTAGE, CALM, WATCHED = 35, 20, 60
 PROGRAM = """
 const { Client } = await import(process.argv[2]);
@@ -36,24 +37,19 @@ setInterval(() => tell("publish", client.publish("weather", "a reading")), 500);
 setInterval(() => tell("history", client.history("weather", { limit: 1 })), 5000);
 """
 
-web = Path.cwd() / "web"
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
 with cluster("--nodes 4 --stores 3") as net, tempfile.TemporaryDirectory() as scratch:
     relay = net.relays[0]
-    sensor, other, line = add_user(relay, "sensor"), add_user(relay, "other"), Proxy(relay.api)
-    (program := Path(scratch) / "sensor.mjs").write_text(PROGRAM)
+    sensor, other, line = User(relay, "sensor"), User(relay, "other"), Proxy(relay.api)
     child = subprocess.Popen(
-        ["node", "--experimental-websocket", "--no-warnings", "--import", "tsx", program, web / "src/client/index.ts"],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": line.url, "LEDGERPOST_TOKEN": sensor.token},
-        stdout=subprocess.PIPE,
+        typescript_program(scratch, PROGRAM), cwd=WEB, env=client_env(line.url, sensor.token), stdout=subprocess.PIPE
     )
     try:
-        results = []
-        background(lambda: [results.append(tuple(json.loads(it).values())) for it in child.stdout])
+        results: list[tuple[str, ...]] = []
+        assert child.stdout
+        background(collect, results, (tuple(json.loads(it).values()) for it in child.stdout))
         need(within(30, lambda: results.count(("publish", "ok")) >= 4), "set-up: the program does not publish")
 
-        def write_for(seconds):
+        def write_for(seconds: float) -> None:
             link, end = Socket(other), time.monotonic() + seconds
             while time.monotonic() < end:
                 stamp = {"sent_at": int(time.time() * 1e6) + AHEAD, "salt": random.getrandbits(32)}

@@ -6,16 +6,18 @@ at once, and the second may be stored, so it keeps its own. The first then gets 
 With --control the connection is only slow. It needs `npm ci` in web/.
 """
 
-import os
 import subprocess
 import sys
 import tempfile
 import time
-from pathlib import Path
 
-from clients_net import Proxy
-from harness import cluster, need, walk
-from talk import Socket, add_user
+from ..drivers.cluster import cluster
+from ..drivers.history import whole
+from ..drivers.people import User
+from ..drivers.proxies import Proxy
+from ..drivers.steps import CONTROL, need
+from ..drivers.typescript import WEB, client_env, typescript_program
+from ..drivers.websocket import Socket
 
 PROGRAM = """
 import { createInterface } from "node:readline";
@@ -26,28 +28,26 @@ for await (const text of createInterface({ input: process.stdin })) {
 }
 """
 
-web = Path.cwd() / "web"
-need((web / "node_modules" / "tsx").exists(), "set-up: run npm ci in web/")
 with cluster("--nodes 4 --stores 3") as net, tempfile.TemporaryDirectory() as scratch:
     relay = net.relays[0]
-    ada, other, line = add_user(relay, "ada"), Socket(add_user(relay, "other")), Proxy(relay.api)
-    (program := Path(scratch) / "ada.mjs").write_text(PROGRAM)
+    ada, other, line = User(relay, "ada"), Socket(User(relay, "other")), Proxy(relay.api)
     child = subprocess.Popen(
-        ["node", "--experimental-websocket", "--no-warnings", "--import", "tsx", program, web / "src/client/index.ts"],
-        cwd=web,
-        env={**os.environ, "LEDGERPOST_API": line.url, "LEDGERPOST_TOKEN": ada.token},
+        typescript_program(scratch, PROGRAM),
+        cwd=WEB,
+        env=client_env(line.url, ada.token),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
         bufsize=1,
     )
 
-    def publish(text):
+    def publish(text: str) -> None:
         print(text, file=child.stdin)
         time.sleep(0.15)
 
     try:
         publish("0")
+        assert child.stdout
         need(child.stdout.readline() == "ok\n", "set-up: the program does not publish")
         other.send(
             type="publish",
@@ -63,12 +63,12 @@ with cluster("--nodes 4 --stores 3") as net, tempfile.TemporaryDirectory() as sc
         publish("2")
         line.down.set()
         time.sleep(0.15)
-        line.up.set() if "--control" in sys.argv else line.cut()
+        line.up.set() if CONTROL else line.cut()
         results = [child.stdout.readline() for _ in range(2)]
     finally:
         child.kill()
         child.wait()
     need(results == ["ok\n"] * 2, f"set-up: the publishes gave {results}")
-    order = [it["text"] for it in walk([relay], "orders") if it["sender"] == "ada"]
+    order = [it["text"] for it in whole([relay], "orders") if it["sender"] == "ada"]
     print(f"0, 1 and 2 were published in turn and acknowledged, and history has {', '.join(order)}")
     sys.exit(order != ["0", "1", "2"])

@@ -6,12 +6,14 @@ Mo, another moderator, was off meanwhile. It starts, and removes Cy unasked, so 
 
 import time
 
-from founded import network, ready
-from leads_net import CONTROL, Person, finish, old_relay, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    *_, here, there = start(net, 3, 2)
-    ada, bob, cy, mo = Person(old_relay(net), "ada"), Person(here, "bob"), Person(here, "cy"), Person(there, "mo")
+with Network() as net:
+    *_, here, there = net.start(3, 2)
+    ada, bob, cy, mo = Person(net.old_relay(), "ada"), Person(here, "bob"), Person(here, "cy"), Person(there, "mo")
     room = ada.room("Garden", bob, cy, mo)
     for it in [bob] if CONTROL else [bob, mo]:
         ada.do("set_role", room=room, who=it.id, role="moderator")

@@ -8,15 +8,19 @@ With --control Bob was removed, and not banned.
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    a, b, c = start(net, 3)
+with Network() as net:
+    a, b, c = net.start(3)
     ada, eve, bob, cy, dan = map(Person, (a, a, b, b, c), ("ada", "eve", "bob", "cy", "dan"))
     room = ada.room("Garden", bob, cy, eve)
     sent = {eve.do("send", room=room, text=f"minutes, part {n}")["id"] for n in range(10)}
-    lacks = lambda reader: len(sent - {it["id"] for it in reader.messages(room)})
+
+    def lacks(reader: Person) -> int:
+        return len(sent - {it["id"] for it in reader.messages(room)})
+
     ada.do("remove", room=room, who=bob.id, ban=not CONTROL)
     ada.do("unban", room=room, who=bob.id)
     ada.do("invite", room=room, who=bob.id)

@@ -10,25 +10,25 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, bob = Person(here, "ada"), Person(there, "bob")
+    ada, bob = Person(here, "ada", rate=UNLIMITED), Person(there, "bob", rate=UNLIMITED)
     room = ada.do("create", name="Garden", kind="public")["room"]
     bob.do("join", link=ada.do("link", room=room)["link"])
     sent = [bob.do("send", room=room, text=f"before {n}")["text"] for n in range(5)]
-    need(within(10, lambda: ada.texts(room) == sent), "set-up: the messages did not come")
+    need(within(10, lambda: ada.all_texts(room) == sent), "set-up: the messages did not come")
 
-    config = Path(here.config)
+    config = here.config
     plain = config.read_text()
     need("accounts = []" in plain, "set-up: the config has no list of blocked accounts")
     config.write_text(plain.replace("accounts = []", f'accounts = ["{bob.id}"]'))
     os.kill(here.pid, signal.SIGHUP)
-    need(within(10, lambda: ada.texts(room) == []), "set-up: the block did not apply")
+    need(within(10, lambda: ada.all_texts(room) == []), "set-up: the block did not apply")
     sent += [bob.do("send", room=room, text=f"during {n}")["text"] for n in range(5)]
     time.sleep(2)
 
@@ -44,7 +44,7 @@ with cluster("--nodes 5 --stores 3") as net:
     sent.append(bob.do("send", room=room, text="after")["text"])
     os.kill(here.pid, signal.SIGHUP)
     time.sleep(7)
-    shown, found = ada.texts(room), ada.do("search", text="before")
+    shown, found = ada.all_texts(room), ada.do("search", text="before")
     need("after" in shown, "set-up: Bob is still blocked")
     print(
         f"Ada's pages have {shown}; a search for 'before' finds {len(found['messages'])}, complete={found['complete']}"

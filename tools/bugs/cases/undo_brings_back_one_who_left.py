@@ -9,12 +9,17 @@ With --control the room is public.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, bob, cy = Person(here, "ada"), Person(here, "bob"), Person(there, "cy")
+    ada, bob, cy = (
+        Person(here, "ada", rate=UNLIMITED),
+        Person(here, "bob", rate=UNLIMITED),
+        Person(there, "cy", rate=UNLIMITED),
+    )
     room = ada.do("create", name="Garden", kind="public" if CONTROL else "private")["room"]
     link = ada.do("link", room=room)["link"]
     bob.do("join", link=link)

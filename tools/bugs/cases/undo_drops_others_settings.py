@@ -7,11 +7,12 @@ With --control Bob changes only the description.
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    ada, bob, cy = map(Person, start(net, 3), ("ada", "bob", "cy"))
+with Network() as net:
+    ada, bob, cy = map(Person, net.start(3), ("ada", "bob", "cy"))
     room = ada.room("Garden", bob, cy, kind="public")
     ada.do("describe", room=room, open=True)
     ada.do("set_role", room=room, who=bob.id, role="owner")

@@ -10,28 +10,31 @@ Ada undoes all that he did. Cy is then on the list with no invitation, and so ca
 import sys
 import time
 
-from founded import network
-from harness import each, need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, each, finish, need, within
 
 DECLINED = "--declined" in sys.argv
 
-with network() as net:
-    *_, here, there = start(net, 3, 2)
+with Network() as net:
+    *_, here, there = net.start(3, 2)
     ada, bob, cy = Person(here, "ada"), Person(here, "bob"), Person(there, "cy")
 
-    def play(number):
+    def play(number: int) -> None:
         room = ada.room(f"Garden {number}", bob)
         ada.do("set_role", room=room, who=bob.id, role="moderator")
 
-        def ask_cy(declines):
+        def ask_cy(declines: bool) -> None:
             ada.do("invite", room=room, who=cy.id)
             invitation = cy.invitation(room)
             if declines:
                 cy.do("decline", invitation=invitation)
             else:
                 bob.do("remove", room=room, who=cy.id)
-                is_gone = lambda: all(it["room"] != room for it in cy.do("me")["invitations"])
+
+                def is_gone() -> bool:
+                    return all(it["room"] != room for it in cy.do("me")["invitations"])
+
                 need(within(30, is_gone), "set-up: an invitation was not withdrawn")
 
         if not CONTROL:

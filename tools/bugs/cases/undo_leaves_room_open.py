@@ -6,16 +6,18 @@ With --control she puts the name right after the `undo`.
 """
 
 import time
+from collections.abc import Callable
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    ada, bob, cy = map(Person, start(net, 3), ("ada", "bob", "cy"))
+with Network() as net:
+    ada, bob, cy = map(Person, net.start(3), ("ada", "bob", "cy"))
     room = ada.room("Garden", bob, cy, kind="public")
     ada.do("set_role", room=room, who=bob.id, role="owner")
     bob.do("describe", room=room, name="Coins", description="Buy coins", open=True)
-    steps = [
+    steps: list[Callable[[], object]] = [
         lambda: ada.do("describe", room=room, name="Garden"),
         lambda: ada.do("remove", room=room, who=bob.id, ban=True, undo=True),
     ]

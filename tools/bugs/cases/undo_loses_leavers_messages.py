@@ -6,19 +6,23 @@ With --control Cy leaves only after the `undo`.
 """
 
 import time
+from collections.abc import Callable
 
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    ada, bob, cy = map(Person, start(net, 3), ("ada", "bob", "cy"))
+with Network() as net:
+    ada, bob, cy = map(Person, net.start(3), ("ada", "bob", "cy"))
     room = ada.room("Garden", bob, cy)
     ada.do("set_role", room=room, who=bob.id, role="moderator")
     sent = {cy.do("send", room=room, text=f"minutes, part {n}")["id"] for n in range(10)}
     bob.do("purge", room=room, who=cy.id)
     need(within(10, lambda: not cy.messages(room)), "set-up: the purge did not hold")
-    steps = [lambda: cy.do("leave", room=room), lambda: ada.do("remove", room=room, who=bob.id, undo=True)]
+    steps: list[Callable[[], object]] = [
+        lambda: cy.do("leave", room=room),
+        lambda: ada.do("remove", room=room, who=bob.id, undo=True),
+    ]
     for step in reversed(steps) if CONTROL else steps:
         step()
     time.sleep(6)

@@ -9,12 +9,18 @@ her call then gets 400, and the raider stays, though no node runs an older relea
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, cy, bob, raider = Person(here, "ada"), Person(here, "cy"), Person(there, "bob"), Person(there, "raider")
+    ada, cy, bob, raider = (
+        Person(here, "ada", rate=UNLIMITED),
+        Person(here, "cy", rate=UNLIMITED),
+        Person(there, "bob", rate=UNLIMITED),
+        Person(there, "raider", rate=UNLIMITED),
+    )
     first, second = (bob, ada) if "--refused" in sys.argv else (ada, bob)
     room = ada.do("create", name="Garden", kind="private")["room"]
     link = ada.do("link", room=room)["link"]
@@ -29,7 +35,7 @@ with cluster("--nodes 5 --stores 3") as net:
     ada.do("remove", room=room, who=bob.id, undo=not CONTROL)
     need(cy.id in ada.roles(room), "set-up: the removal put Cy out")
     answer = ada.ask("close_links", room=room, undo=True)
-    roles, texts = ada.roles(room), ada.texts(room)
+    roles, texts = ada.roles(room), ada.all_texts(room)
     print(
         f"the undo got {answer}; Cy is in: {cy.id in roles}; the raider is in: {raider.id in roles}; messages: {texts}"
     )

@@ -6,11 +6,12 @@ nobody can ever have the rank for it, so Bob's message is gone for good. No faul
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    ada, bob, cy, mal = map(Person, start(net, 3) * 2, ("ada", "bob", "cy", "mal"))
+with Network() as net:
+    ada, bob, cy, mal = map(Person, net.start(3) * 2, ("ada", "bob", "cy", "mal"))
     room = ada.room("Garden", bob, cy, mal, kind="public")
     bob.do("send", room=room, text="hello")
     ada.do("set_role", room=room, who=cy.id, role="owner")

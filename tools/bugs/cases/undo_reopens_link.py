@@ -11,15 +11,16 @@ With --control Ada removes Bob without `undo`.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need
 
 leaks = 0
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, cy = Person(here, "ada"), Person(here, "cy")
+    ada, cy = Person(here, "ada", rate=UNLIMITED), Person(here, "cy", rate=UNLIMITED)
     for ban in (False, True):
-        bob = Person(there, f"bob{int(ban)}")
+        bob = Person(there, f"bob{int(ban)}", rate=UNLIMITED)
         room = ada.do("create", name="Garden", kind="private")["room"]
         link = ada.do("link", room=room)["link"]
         bob.do("join", link=link)
@@ -33,9 +34,9 @@ with cluster("--nodes 5 --stores 3") as net:
         time.sleep(6)
         ada.do("send", room=room, text="not for Bob")
         links = ada.do("members", room=room)["links"]
-        reader = Person(there, "other") if ban else bob
+        reader = Person(there, "other", rate=UNLIMITED) if ban else bob
         status, _ = reader.ask("join", link=link)
-        read = reader.texts(room) if status == 200 else []
+        read = reader.all_texts(room) if status == 200 else []
         print(
             f"ban={ban}: open links after the removal: {links}; a join by the closed link gets {status}, and reads {read}"
         )

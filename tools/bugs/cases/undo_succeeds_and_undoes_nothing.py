@@ -6,11 +6,12 @@ Bob is banned, but Dan stays banned and the message stays deleted. No fault. Wit
 
 import time
 
-from founded import network
-from leads_net import CONTROL, Person, finish, start
+from ..drivers.network import Network
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    a, b, c = start(net, 3)
+with Network() as net:
+    a, b, c = net.start(3)
     ada, bob, cy, dan = map(Person, (a, b, c, a), ("ada", "bob", "cy", "dan"))
     room = ada.room("Garden", bob, cy, dan, kind="public")
     for who in (bob, cy):

@@ -4,32 +4,33 @@ After a backup, Ada is revoked and added again, and the links are closed and ano
 are paused. The operator revokes Ada and closes the links, and then the stores return. With --control nothing is restored."""
 
 import signal
-import sys
 
-from operator_rooms import User, need, node, restore, stores, verdict
-from ops import network, within
+from ..drivers.backups import restore
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-with network() as net:
-    keepers, home = stores(net), node(net, "home")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    keepers, home = net.stores(), net.node("home")
+    assume(net.all_ready(), "the relay is not ready")
     admin = User(home, "admin", home.token)
     User(home, "ada")
-    need(home.cli("backup", net.folder / "backup").returncode == 0, "no backup")
-    need(home.cli("user", "revoke", "ada").returncode == 0, "she was not revoked")
+    assume(home.cli("backup", net.folder / "backup").returncode == 0, "no backup")
+    assume(home.cli("user", "revoke", "ada").returncode == 0, "she was not revoked")
     ada = User(home, "ada")
     admin.do("close_sign_ups")
     code = admin.do("sign_up_link")["code"]
     # It waits for the network to have all so far.
     admin.do("sign_up", code=admin.do("sign_up_link")["code"], name="bob")
     home.stop()
-    if "--control" not in sys.argv:
+    if not CONTROL:
         restore(home, net.folder / "backup")
     for it in keepers:
         it.child.send_signal(signal.SIGSTOP)
     home.start()
-    need(within(30, lambda: home.health()[0]), "it did not start")
+    assume(within(30, lambda: home.health()[0]), "it did not start")
     is_revoked = home.cli("user", "revoke", "ada").returncode == 0
-    need(home.cli("room", "close-sign-ups").returncode == 0, "the links were not closed")
+    assume(home.cli("room", "close-sign-ups").returncode == 0, "the links were not closed")
     for it in keepers:
         it.child.send_signal(signal.SIGCONT)
     admin.caught_up()
@@ -37,4 +38,4 @@ with network() as net:
         home.cli("user", "revoke", "ada")
     found = [ada.ask("me")[0], admin.ask("sign_up", code=code, name="eve")[0]]
     admin.do("sign_up", code=admin.do("sign_up_link")["code"], name="cy")
-    verdict(found != [401, 403], f"the revoked user and the closed link get {found}")
+    finish(found == [401, 403], f"the revoked user and the closed link get {found}")

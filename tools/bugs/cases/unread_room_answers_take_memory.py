@@ -12,29 +12,29 @@ import sys
 import time
 from urllib.parse import urlsplit
 
-from guards_rooms import CONTROL, Person
-from harness import cluster, need, resident_mib
-from talk import dial
+from ..drivers.api import dial
+from ..drivers.cluster import cluster
+from ..drivers.people import Bot
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    eve, text = Person(node, "eve"), "\1" * 60_000
+    eve, text = Bot(node, "eve"), "\1" * 60_000
     room = eve.do("create", name="Garden", kind="public")["room"]
     for _ in range(2):
         eve.do("send", room=room, text=text)
-        need(eve.node.publish("large", text)[0] == 201, "set-up: no publish")
+        need(eve.publish("large", text)[0] == 201, "set-up: no publish")
     body = "" if CONTROL else json.dumps({"room": room, "partial": True})
     request = (
-        f"{'GET /v1/topics/large/messages' if CONTROL else 'POST /v1/chat/messages'} HTTP/1.1\r\nHost: node\r\n"
-        f"Authorization: Bearer {eve.node.token}\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+        f"{'GET /v1/topics/large/messages' if CONTROL else 'POST /v1/chat/messages'} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {eve.token}\r\nContent-Length: {len(body)}\r\n\r\n{body}"
     ).encode()
-    before, links = resident_mib(node), []
+    before, links = node.resident_mib(), []
     for _ in range(480):
         links.append(dial(urlsplit(node.api).netloc, window=2048))
         links[-1].sendall(request)
         time.sleep(0.015)
     time.sleep(2)
-    growth, api = resident_mib(node) - before, node.call("GET", "/v1/status")[1]["api"]
+    growth, api = node.resident_mib() - before, node.call("GET", "/v1/status")[1]["api"]
     print(
         f"the node counts {api['in_flight_bytes'] + api['buffer_bytes'] >> 20} MiB on {api['connections']} connections"
     )

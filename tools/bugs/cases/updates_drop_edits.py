@@ -7,19 +7,20 @@ who joins while all clocks are ahead gets no edit or reaction until that time ha
 --control: her clock is 10 minutes behind.
 """
 
-import sys
 import time
 
-from founded import network, ready
-from harness import need, within
-from record_rooms import Person, start, start_with_clock, stop
+from ..drivers.clocks import faketime
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import LEISURELY, Person
+from ..drivers.steps import CONTROL, need, within
 
-with network() as net:
-    *stores, slow, home = start(net, 4, 2)
-    stop(slow)
-    start_with_clock(slow, "-10m" if "--control" in sys.argv else "-1h")
+with Network() as net:
+    *stores, slow, home = net.start(4, 2, irc=False)
+    slow.stop()
+    slow.start(faketime("-10m" if CONTROL else "-1h"))
     ready(slow)
-    ada, bob = Person(slow, "ada"), Person(home, "bob")
+    ada, bob = Person(slow, "ada", pace=LEISURELY), Person(home, "bob", pace=LEISURELY)
     room = ada.room("garden", bob, kind="public")
     bob.messages(room)
     cursor = bob.do("me")["cursor"]

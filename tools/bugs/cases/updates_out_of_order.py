@@ -7,16 +7,18 @@ The same happens after a lost rooms.db, there also with messages of others that 
 --control: Bob reads a page before he sends.
 """
 
-import sys
 import time
 
-from founded import network
-from harness import each, need
-from record_rooms import Person, start
+from ..drivers.network import Network
+from ..drivers.people import LEISURELY, Person
+from ..drivers.steps import CONTROL, each, need
 
-with network() as net:
-    *stores, home = start(net, 3, 1, rtt="40ms")
-    writers, bob = [Person(stores[n % 3], f"writer{n}") for n in range(15)], Person(home, "bob")
+with Network() as net:
+    *stores, home = net.start(3, 1, rtt="40ms", irc=False)
+    writers, bob = (
+        [Person(stores[n % 3], f"writer{n}", pace=LEISURELY) for n in range(15)],
+        Person(home, "bob", pace=LEISURELY),
+    )
     room = writers[0].do("create", name="square", kind="public")["room"]
     link = writers[0].do("link", room=room)["link"]
     each(lambda it: it.do("join", link=link), writers[1:])
@@ -25,7 +27,7 @@ with network() as net:
 
     cursor = bob.do("me")["cursor"]
     bob.do("join", link=link)
-    if "--control" in sys.argv:
+    if CONTROL:
         bob.do("messages", room=room, limit=1)
     bob.do("send", room=room, text="hello")
     time.sleep(6)

@@ -8,27 +8,29 @@ Links have a round trip of 200 ms.
 """
 
 import shutil
-import sys
 import time
 
-from operator_rooms import User, back_up, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.backups import back_up
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
 SLOW = '[impairment]\nrtt = "200ms"'
-with network() as net:
-    a, _, _ = stores(net, everywhere=SLOW)
-    relay = node(net, "relay", more=SLOW)
-    need(within(30, relay.ready), "the relay is not ready")
+with OperatedNetwork() as net:
+    a, _, _ = net.stores(everywhere=SLOW)
+    relay = net.node("relay", more=SLOW)
+    assume(within(30, relay.ready), "the relay is not ready")
     ada, bob = User(relay, "ada"), User(a, "bob")
     room = bob.do("create", name="Garden", kind="public")["room"]
     ada.do("join", link=bob.do("link", room=room)["link"])
-    ada.texts(room)
+    ada.texts(room, limit=100)
     relay.stop()
     backup = back_up(relay, "backup", data=True)
     relay.start()
-    cursor, news = ada.caught_up()["cursor"], []
+    cursor = ada.caught_up()["cursor"]
+    news: list[str] = []
 
-    def follow(seconds):
+    def follow(seconds: float) -> None:
         global cursor
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
@@ -44,11 +46,11 @@ with network() as net:
     for number in range(10):
         bob.do("send", room=room, text=f"message {number}", key=str(number))
     follow(5)
-    need(len(news) == 10, "Ada lacks messages before the restore")
+    assume(len(news) == 10, "Ada lacks messages before the restore")
     relay.stop()
-    if "--control" not in sys.argv:
+    if not CONTROL:
         shutil.rmtree(relay.data)
         shutil.copytree(backup / "data", relay.data)
     relay.start()
     follow(15)
-    verdict(len(news) > 10, f"{len(news) - 10} of 10 messages came again with no `rebuilt`")
+    finish(len(news) <= 10, f"{len(news) - 10} of 10 messages came again with no `rebuilt`")

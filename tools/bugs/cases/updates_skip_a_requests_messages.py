@@ -10,15 +10,18 @@ With --control the node restarts with its file.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person, remove_rooms_db, restart
-from harness import cluster, need
+from ..drivers.cluster import cluster
+from ..drivers.damaged_rooms import remove_rooms_db
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, bob = Person(here, "ada"), Person(there, "bob")
-    cursor, heard = ada.do("me")["cursor"], []
+    ada, bob = Person(here, "ada", rate=UNLIMITED), Person(there, "bob", rate=UNLIMITED)
+    cursor = ada.do("me")["cursor"]
+    heard: list[str] = []
 
-    def follow(seconds):
+    def follow(seconds: float) -> None:
         global cursor
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
@@ -30,13 +33,13 @@ with cluster("--nodes 5 --stores 3") as net:
     room = bob.do("direct", who=ada.id)["room"]
     bob.do("send", room=room, text="with the request")
     follow(65)
-    restart(here, lambda: CONTROL or remove_rooms_db(here))
+    here.restart(between=lambda: None if CONTROL else remove_rooms_db(here))
     follow(5)
     ada.accept(room)
     follow(3)
     bob.do("send", room=room, text="later")
     follow(8)
-    shown = ada.texts(room)
+    shown = ada.all_texts(room)
     need(len(shown) == 2, f"set-up: the page has {shown}")
     print(f"the page has {shown}, and updates gave {heard}")
 print(f"missed_by_updates={len(set(shown) - set(heard))}")

@@ -7,18 +7,19 @@ is in the room, so it is not read again, and no answer says `rebuilt`. Links hav
 --control polls only once `me` no longer says `catching_up`.
 """
 
-import sys
 import time
 
-from operator_rooms import User, back_up, need, node, restore, stores, verdict
-from ops import network, within
+from ..drivers.backups import back_up, restore
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, within
 
-CONTROL, SLOW = "--control" in sys.argv, '[impairment]\nrtt = "100ms"'
+SLOW = '[impairment]\nrtt = "100ms"'
 
-with network() as net:
-    a, b, c = stores(net, 3, everywhere=SLOW)
-    home = node(net, "home", more=SLOW)
-    need(within(40, home.ready), "the relay did not become ready")
+with OperatedNetwork() as net:
+    a, b, c = net.stores(3, everywhere=SLOW)
+    home = net.node("home", more=SLOW)
+    assume(within(40, home.ready), "the relay did not become ready")
     ada, eve, bob = User(home, "ada"), User(home, "eve"), User(b, "bob")
     ada.do("me")
     room = bob.do("create", name="Garden", kind="public")["room"]
@@ -31,7 +32,7 @@ with network() as net:
     ada.do("join", link=link)
     cursor = ada.do("me")["cursor"]
     sent = {bob.do("send", room=room, text=f"hello {n}")["id"] for n in range(10)}
-    need(within(20, lambda: len(ada.texts(room)) == 10), "the node did not get the messages")
+    assume(within(20, lambda: len(ada.texts(room, limit=100)) == 10), "the node did not get the messages")
 
     home.stop()
     restore(home, copy)
@@ -45,5 +46,7 @@ with network() as net:
             got |= {it["id"] for it in updates["messages"]}
             cursor, rebuilt = updates["cursor"], rebuilt or updates["rebuilt"]
         time.sleep(0.1)
-    need(len(ada.texts(room)) == 10, "the room did not come back")
-    verdict(sent - got, f"updates skipped {len(sent - got)} of {len(sent)} acknowledged messages; rebuilt: {rebuilt}")
+    assume(len(ada.texts(room, limit=100)) == 10, "the room did not come back")
+    finish(
+        not sent - got, f"updates skipped {len(sent - got)} of {len(sent)} acknowledged messages; rebuilt: {rebuilt}"
+    )

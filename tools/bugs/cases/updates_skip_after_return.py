@@ -10,15 +10,18 @@ With --control Ada is on another node.
 import sys
 import time
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, need, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, need, within
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
-    ada, bob = Person(there if CONTROL else here, "ada"), Person(here, "bob")
-    cursor, texts, deleted, rebuilt = bob.do("me")["cursor"], [], [], False
+    ada, bob = Person(there if CONTROL else here, "ada", rate=UNLIMITED), Person(here, "bob", rate=UNLIMITED)
+    cursor, rebuilt = bob.do("me")["cursor"], False
+    deleted: list[str] = []
+    texts: list[str] = []
 
-    def follow():
+    def follow() -> list[str]:
         global cursor, rebuilt
         news = bob.do("updates", after=cursor)
         cursor, rebuilt = news["cursor"], rebuilt or news["rebuilt"]
@@ -40,6 +43,6 @@ with cluster("--nodes 5 --stores 3") as net:
     need(within(20, lambda: "last" in follow()), "set-up: the talk is not followed again")
     time.sleep(6)
     print(
-        f"pages have {bob.texts(room)}; updates gave {follow()}; deletion told: {first in deleted}; rebuilt: {rebuilt}"
+        f"pages have {bob.all_texts(room)}; updates gave {follow()}; deletion told: {first in deleted}; rebuilt: {rebuilt}"
     )
 sys.exit("come back" not in texts or not (rebuilt or first in deleted))

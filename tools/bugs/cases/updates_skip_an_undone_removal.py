@@ -7,31 +7,40 @@ get the message or the deletion, nor `rebuilt` or a notice. No fault. With --con
 
 import sys
 import time
+from typing import Any
 
-from clients_net import Irc, background, chat, python_client, shared_room
-from harness import cluster, need
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.irc import IrcReader
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import python_client
+from ..drivers.steps import CONTROL, background, collect, need
 
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     a, b = net.relays
-    ada, mal, cy, bob = add_user(a, "ada"), add_user(a, "mal"), add_user(a, "cy"), add_user(b, "bob")
-    room, account = shared_room(ada, mal, cy, bob), lambda user: chat(user, "me")["account"]
-    chat(ada, "set_role", room=room, who=account(mal), role="moderator")
-    rooms, updates, irc = python_client().Rooms(b.api, bob.token), [], Irc(b.irc, bob.token)
-    background(lambda stream: [updates.append(it) for it in stream], rooms.follow())
-    secret = chat(ada, "send", room=room, text="secret")["id"]
+    ada, mal, cy, bob = (
+        User(a, "ada", pace=PATIENT),
+        User(a, "mal", pace=PATIENT),
+        User(a, "cy", pace=PATIENT),
+        User(b, "bob", pace=PATIENT),
+    )
+    room = shared_room(ada, mal, cy, bob)
+    ada.do("set_role", room=room, who=mal.account, role="moderator")
+    rooms, irc = python_client().Rooms(b.api, bob.token), IrcReader(bob)
+    updates: list[Any] = []
+    background(collect, updates, rooms.follow())
+    secret = ada.do("send", room=room, text="secret")["id"]
     time.sleep(1)
-    chat(mal, "remove", room=room, who=account(cy if "--control" in sys.argv else bob))
+    mal.do("remove", room=room, who=(cy if CONTROL else bob).account)
     time.sleep(1)
-    chat(ada, "send", room=room, text="during")
-    chat(ada, "delete", room=room, message=secret)
+    ada.do("send", room=room, text="during")
+    ada.do("delete", room=room, message=secret)
     time.sleep(1)
-    chat(ada, "remove", room=room, who=account(mal), undo=True)
+    ada.do("remove", room=room, who=mal.account, undo=True)
     time.sleep(2)
-    chat(ada, "send", room=room, text="after")
+    ada.do("send", room=room, text="after")
     time.sleep(6)
     rooms.close()
-    page = [it["text"] for it in chat(bob, "messages", room=room)["messages"]]
+    page = [it["text"] for it in bob.do("messages", room=room)["messages"]]
     need(page == ["during", "after"], f"set-up: Bob's page is {page}")
     texts, deleted = [it.text for update in updates for it in update.messages], any(it.deleted for it in updates)
     lines = [it.text for it in irc.lines if it.verb in ("PRIVMSG", "NOTICE")]

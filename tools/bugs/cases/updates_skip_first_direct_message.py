@@ -7,22 +7,28 @@ Cy asks a bot on her own node for direct messages, and writes. Anything else the
 import sys
 import time
 
-from clients_net import background, chat, python_client, shared_room
-from harness import cluster, need, within
-from talk import add_user
+from ..drivers.cluster import cluster
+from ..drivers.people import PATIENT, User, shared_room
+from ..drivers.programs import python_client
+from ..drivers.steps import CONTROL, background, collect, need, within
 
 with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
     a, b = net.relays
-    ada, bot, cy = add_user(a, "ada"), add_user(b, "bot"), add_user(a if "--control" in sys.argv else b, "cy")
+    ada, bot, cy = (
+        User(a, "ada", pace=PATIENT),
+        User(b, "bot", pace=PATIENT),
+        User(a if CONTROL else b, "cy", pace=PATIENT),
+    )
     lobby = shared_room(ada, bot)
-    rooms, texts = python_client().Rooms(b.api, bot.token), []
-    background(lambda stream: [texts.append(it.text) for update in stream for it in update.messages], rooms.follow())
-    talk = chat(cy, "direct", who=rooms.me().account)["room"]
-    chat(cy, "send", room=talk, text="first")
-    chat(ada, "send", room=lobby, text="elsewhere")
+    rooms = python_client().Rooms(b.api, bot.token)
+    texts: list[str] = []
+    background(collect, texts, (it.text for update in rooms.follow() for it in update.messages))
+    talk = cy.do("direct", who=rooms.me().account)["room"]
+    cy.do("send", room=talk, text="first")
+    ada.do("send", room=lobby, text="elsewhere")
     need(within(10, lambda: "elsewhere" in texts and rooms.me().invitations), "set-up: no request came")
     rooms.accept(rooms.me().invitations[0].id)
-    chat(cy, "send", room=talk, text="second")
+    cy.do("send", room=talk, text="second")
     need(within(10, lambda: "second" in texts), "set-up: the talk is not followed")
     time.sleep(6)
     unread = next(it.unread for it in rooms.me().rooms if it.id == talk)

@@ -5,16 +5,17 @@ Bob's node is killed just after his join, and Ada then writes with a clock that 
 
 import time
 
-from founded import network, ready
-from harness import need, within
-from leads_net import CONTROL, Person, add, finish, start
-from suspects_drivers import Clock
+from ..drivers.clocks import Clock
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
+with Network() as net:
     clock = Clock(net.folder)
     clock.set(0 if CONTROL else -3600)
-    start(net, 3)
-    slow, far = add(net, "slow", env=clock.env), add(net, "far", rtt="400ms")
+    net.start(3)
+    slow, far = net.launch("slow", env=clock.env), net.launch("far", rtt="400ms")
     ready(slow, far)
     ada, bob = Person(slow, "ada"), Person(far, "bob")
     room, cursor = ada.room("Garden", kind="public"), bob.do("me")["cursor"]

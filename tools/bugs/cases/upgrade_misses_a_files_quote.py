@@ -8,21 +8,23 @@ With --control the file comes after the upgrade.
 import re
 import time
 
-from founded import network, ready
-from harness import need, within
-from leads_net import CONTROL, Person, finish, old_relay, start
-from talk import Irc
+from ..drivers.irc import Irc
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish, need, within
 
-with network() as net:
-    store, *_ = start(net, 3)
-    old = old_relay(net)
+with Network() as net:
+    store, *_ = net.start(3)
+    old = net.old_relay()
     ada, bob = Person(old, "ada"), Person(store, "bob")
     room = ada.room("Garden", bob)
     message = ada.do("send", room=room, text="the door code is swordfish")["id"]
 
-    def upgrade():
+    def upgrade() -> None:
         old.stop()
-        old.program = None
+        old.program = BINARY
         old.start()
         ready(old)
 

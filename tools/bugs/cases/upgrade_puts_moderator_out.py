@@ -6,12 +6,15 @@ leaves the room to him. After the upgrade he is out of it. With --control he acc
 
 import time
 
-from founded import network, ready
-from leads_net import CONTROL, Person, finish, old_relay, start
+from ..drivers.network import Network
+from ..drivers.node import ready
+from ..drivers.people import Person
+from ..drivers.programs import BINARY
+from ..drivers.steps import CONTROL, finish
 
-with network() as net:
-    start(net, 3)
-    home = old_relay(net)
+with Network() as net:
+    net.start(3)
+    home = net.old_relay()
     ada, bob = Person(home, "ada"), Person(home, "bob")
     room = ada.room("Garden", bob)
     ada.do("remove", room=room, who=bob.id)
@@ -24,7 +27,7 @@ with network() as net:
     bob.do("send", room=room, text="I am back")
     ada.do("leave", room=room)
     home.stop()
-    home.program = None
+    home.program = BINARY
     home.start()
     ready(home)
     time.sleep(4)

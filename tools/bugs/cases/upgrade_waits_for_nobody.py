@@ -13,35 +13,37 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_rooms import confirm, need, node, verdict
-from ops import BINARY, network, say, within
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.programs import BINARY, old_release
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-CONTROL, AWAY = "--control" in sys.argv, "--away" in sys.argv
-need("LEDGERPOST_OLD" in os.environ, "set LEDGERPOST_OLD to a build of a06651c or 4ed7657")
+AWAY = "--away" in sys.argv
+assume("LEDGERPOST_OLD" in os.environ, "set LEDGERPOST_OLD to a build of a06651c or 4ed7657")
 
-with network(binary=os.path.abspath(os.environ["LEDGERPOST_OLD"])) as net:
+with OperatedNetwork(old_release()) as net:
     stores = []
     for name in "abcdefg":
-        stores.append(node(net, name, "20GB"))
+        stores.append(net.node(name, "20GB"))
         time.sleep(0.7)
-    need(net.all_ready(60), "the earlier release did not become ready")
+    assume(net.all_ready(60), "the earlier release did not become ready")
     time.sleep(2)
-    need(net.fill(300) == {201: 300}, "the earlier release refused publishes")
+    assume(net.fill(300) == {201: 300}, "the earlier release refused publishes")
     if AWAY and not CONTROL:
         stores[2].stop()
-    need(stores[0].cli("revoke", "g", "--from", "founder.json").returncode == 0, "revoke failed")
+    assume(stores[0].cli("revoke", "g", "--from", "founder.json").returncode == 0, "revoke failed")
     time.sleep(10)
-    stores[-1] = new = node(net, "new", "20GB")
-    need(within(10, lambda: new.status().get("links")), "the new store did not link")
+    stores[-1] = new = net.node("new", "20GB")
+    assume(within(10, lambda: new.status().get("links")), "the new store did not link")
     time.sleep(15 if AWAY else 1.2)
     if CONTROL:
-        need(within(30, lambda: all(it.ready() for it in stores)), "the new store did not become ready")
+        assume(within(30, lambda: all(it.ready() for it in stores)), "the new store did not become ready")
         time.sleep(5)
 
-    for it in net.nodes.values():
+    for it in net.nodes:
         it.stop()
-        it.binary = BINARY
-    for it in net.nodes.values():
+        it.program = BINARY
+    for it in net.nodes:
         it.start()
     within(60, lambda: all(it.ready() for it in stores))
     waiting = [it for it in stores if not it.ready()]
@@ -54,8 +56,7 @@ with network(binary=os.path.abspath(os.environ["LEDGERPOST_OLD"])) as net:
         for it in waiting:
             it.cli("give-up", "ffffffff")
         say("after `give-up ffffffff` on each, all are ready:", within(20, lambda: all(it.ready() for it in stores)))
-    verdict(
-        waiting,
-        f"after the upgrade, with every node running, {len(waiting)} of {len(stores)} stores are not ready; "
-        f"of 32 topics, {32 - pages[200]} refuse pages and {32 - publishes[201]} publishes",
+    finish(
+        not waiting,
+        f"after the upgrade, with every node running, {len(waiting)} of {len(stores)} stores are not ready; of 32 topics, {32 - pages[200]} refuse pages and {32 - publishes[201]} publishes",
     )

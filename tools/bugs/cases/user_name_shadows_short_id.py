@@ -6,21 +6,29 @@ to a private room. Bob must get the invitation, or the call be refused. With --c
 
 import sys
 
-from chat_rooms import CONTROL, Person
-from harness import cluster, within
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person
+from ..drivers.steps import CONTROL, within
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    ada, bobs = Person(net.nodes[0], "ada"), (Person(net.nodes[1], f"bob{n}") for n in range(100))
+    ada, bobs = (
+        Person(net.nodes[0], "ada", rate=UNLIMITED),
+        (Person(net.nodes[1], f"bob{n}", rate=UNLIMITED) for n in range(100)),
+    )
     # A user's name starts with a letter.
     bob = next(it for it in bobs if it.id[0].isalpha())
-    eve = Person(net.nodes[0], "eve" if CONTROL else bob.id[:8])
+    eve = Person(net.nodes[0], "eve" if CONTROL else bob.id[:8], rate=UNLIMITED)
     lobby = ada.do("create", name="Lobby", kind="public")["room"]
     link = ada.do("link", room=lobby)["link"]
-    bob.do("join", link=link), eve.do("join", link=link)
+    bob.do("join", link=link)
+    eve.do("join", link=link)
     within(10, lambda: len(ada.roles(lobby)) == 3)
     secret = ada.do("create", name="Secret", kind="private")["room"]
     ada.ask("invite", room=secret, who=bob.id[:8])
-    invited = lambda: [name for name, it in (("Bob", bob), ("the namesake", eve)) if it.do("me")["invitations"]]
+
+    def invited() -> list[str]:
+        return [name for name, it in (("Bob", bob), ("the namesake", eve)) if it.do("me")["invitations"]]
+
     within(10, invited)
     print(f"an invitation for Bob's digits reached {invited()}")
     sys.exit("the namesake" in invited())

@@ -8,15 +8,17 @@ import shutil
 import sys
 import time
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network, say, within
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say, within
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     grace, file = User(relay, "grace"), relay.home / "users.db"
-    if "--control" in sys.argv:
+    if CONTROL:
         file.unlink()
     elif "--link" in sys.argv:
         relay.stop()
@@ -31,4 +33,4 @@ with network() as net:
     relay.start()
     within(60, lambda: grace.ask("me")[0] in (200, 401) or not relay.running())
     status = grace.ask("me")[0]
-    verdict(status != 200, f"after a clean restart she gets {status}; the node runs: {relay.running()}")
+    finish(status == 200, f"after a clean restart she gets {status}; the node runs: {relay.running()}")

@@ -4,21 +4,22 @@ The node has every user in memory, but writes them only at the next change. It s
 With --control a user is added before the stop.
 """
 
-import sys
 import time
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network, say
+from ..drivers.backups import confirm
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, assume, finish, say
 
-with network() as net:
-    stores(net)
-    relay = node(net, "relay")
-    need(net.all_ready(), "the relay is not ready")
+with OperatedNetwork() as net:
+    net.stores()
+    relay = net.node("relay")
+    assume(net.all_ready(), "the relay is not ready")
     grace = User(relay, "grace")
     grace.do("create", name="Hers")
     (relay.home / "users.db").unlink()
     time.sleep(12)
-    if "--control" in sys.argv:
+    if CONTROL:
         User(relay, "other")
     doctor = relay.cli("doctor").stdout
     say(relay.health(), [it for it in doctor.splitlines() if "users" in it])
@@ -26,6 +27,4 @@ with network() as net:
     relay.stop()
     confirm(relay.start())
     status = grace.ask("me")[0]
-    verdict(
-        status == 401 and not is_named, f"after a clean restart she gets {status}; the operator was told: {is_named}"
-    )
+    finish(status != 401 or is_named, f"after a clean restart she gets {status}; the operator was told: {is_named}")

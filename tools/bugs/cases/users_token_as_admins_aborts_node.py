@@ -6,16 +6,16 @@ With --control the file gets a token that is nobody's.
 """
 
 import signal
-import sys
 import time
 
-from operator_rooms import User, stores, verdict
-from ops import network, say
+from ..drivers.operators import OperatedNetwork
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, finish, say
 
-with network() as net:
-    store = stores(net)[0]
+with OperatedNetwork() as net:
+    store = net.stores()[0]
     grace, file = User(store, "grace"), store.home / "admin.token"
-    file.write_text("0123456789abcdef" * 3 if "--control" in sys.argv else grace.token)
+    file.write_text("0123456789abcdef" * 3 if CONTROL else grace.token)
     store.child.send_signal(signal.SIGHUP)
     time.sleep(1)
     file.unlink()
@@ -24,4 +24,4 @@ with network() as net:
     listed = store.cli("user", "list")
     time.sleep(3)
     say([line for line in store.log().splitlines() if "panicked" in line])
-    verdict(listed.returncode or not store.running(), f"after `user list` the node runs: {store.running()}")
+    finish(not listed.returncode and store.running(), f"after `user list` the node runs: {store.running()}")

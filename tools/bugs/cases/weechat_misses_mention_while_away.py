@@ -8,19 +8,19 @@ import sys
 import time
 from urllib.parse import urlsplit
 
-from chat_rooms import CONTROL, Person
-from flaky_proxy import Proxy
-from harness import cluster, need, within
-from talk import add_user
-from weechat import WeeChat
+from ..drivers.cluster import cluster
+from ..drivers.people import UNLIMITED, Person, User
+from ..drivers.proxies import FrontProxy
+from ..drivers.steps import CONTROL, need, within
+from ..drivers.weechat import WeeChat
 
 with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
-    user = add_user(net.nodes[0], "ada")
-    ada, bob = Person(net.nodes[0], token=user.token), Person(net.nodes[1], "bob")
+    user = User(net.nodes[0], "ada")
+    ada, bob = Person(net.nodes[0], token=user.token), Person(net.nodes[1], "bob", rate=UNLIMITED)
     room, direct = bob.do("create", name="Garden")["room"], bob.do("direct", who=ada.id)["room"]
     ada.do("join", link=bob.do("link", room=room)["link"])
     ada.accept(direct)
-    line = Proxy(f"http://{user.irc}")
+    line = FrontProxy(f"http://{user.irc}")
     user.irc = urlsplit(line.api).netloc
     with WeeChat(user, "ada") as client:
         need(within(20, lambda: "has joined" in client.log("garden")), "set-up: WeeChat did not join")
@@ -29,11 +29,14 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
         time.sleep(3)
         line.mend()
         need(within(30, lambda: client.log("garden").count("has joined") == 2), "set-up: WeeChat did not return")
-        signs = lambda: [
-            it
-            for it in client.log("irc").splitlines()
-            if "the gate" in it or "CHATHISTORY LATEST" in it and "#channel" not in it
-        ]
+
+        def signs() -> list[str]:
+            return [
+                it
+                for it in client.log("irc").splitlines()
+                if "the gate" in it or "CHATHISTORY LATEST" in it and "#channel" not in it
+            ]
+
         within(10, signs)
         shown = signs()
     unread = sum(it["unread"] for it in ada.do("me")["rooms"])

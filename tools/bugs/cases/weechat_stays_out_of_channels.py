@@ -8,22 +8,25 @@ With `--control` the line is fine. Needs `weechat-headless`.
 import sys
 import time
 
-from chat_rooms import CONTROL
-from harness import cluster, need, within
-from talk import add_user
-from weechat import WeeChat
+from ..drivers.cluster import cluster
+from ..drivers.people import User
+from ..drivers.steps import CONTROL, need, within
+from ..drivers.weechat import WeeChat
 
 TOPICS = ["c0", "c1", "c2"]
 with cluster("--nodes 4 --stores 3 --set ledger.allowances=false") as net:
     node = net.relays[0]
-    with WeeChat(add_user(node, "ada"), "ada", join=",".join("#" + it for it in TOPICS)) as client:
+    with WeeChat(User(node, "ada"), "ada", join=",".join("#" + it for it in TOPICS)) as client:
         need(within(20, lambda: client.log("#c").count("has joined") == 3), "set-up: WeeChat did not join")
         node.kill()
         if not CONTROL:
             net.control("partition", node)
         node.start()
         if "--unconfirmed" not in sys.argv:
-            confirm = lambda: node.call("POST", "/v1/users-confirmation", "")[0] == 204
+
+            def confirm() -> bool:
+                return node.call("POST", "/v1/users-confirmation", "")[0] == 204
+
             need(within(10, confirm), "set-up: the users were not confirmed")
             need(within(30, lambda: client.log("server").count("Welcome") == 2), "set-up: WeeChat did not return")
         if not CONTROL:

@@ -1,14 +1,21 @@
-"""A node with a damaged page in its `rooms.db`."""
+"""A node whose `rooms.db` is gone, or has a damaged page."""
 
 import sqlite3
 from contextlib import closing
 
-from leads_net import Person, start
+from .network import Network
+from .node import Node
+from .people import Person
 
 
-def stopped_with_damage(net):
+def remove_rooms_db(node: Node) -> None:
+    for path in node.data.glob("rooms.db*"):
+        path.unlink()
+
+
+def stopped_with_damage(net: Network) -> tuple[Node, Person, str]:
     """The node, its user, and their room with one message."""
-    *_, home = start(net, 3, 1)
+    *_, home = net.start(3, 1)
     ada = Person(home, "ada")
     room = ada.room("Garden")
     ada.do("send", room=room, text="a needle")

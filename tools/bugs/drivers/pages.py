@@ -3,18 +3,17 @@
 import os
 import re
 import subprocess
-import sys
 from pathlib import Path
+from typing import NoReturn
 
-from harness import need
+from .steps import CONTROL, finish, need
 
 
-def run_steps(script):
-    control = {"CONTROL": "1"} if "--control" in sys.argv else {}
+def run_steps(script: str) -> NoReturn:
+    control = {"CONTROL": "1"} if CONTROL else {}
     node = ["node", "--experimental-websocket", "--import", "tsx"]
     command = [*node, "--test", "--test-reporter=spec", f"test/cases/{Path(script).stem}.ts"]
     done = subprocess.run(command, cwd="web", env={**os.environ, **control}, capture_output=True, text=True)
     wrong = re.search(r"actual: (\[.*\]),\s+expected: (\[.*\]),", done.stdout)
     need(done.returncode == 0 or wrong, f"{done.stdout[-2000:]}{done.stderr}\nset-up: the steps failed")
-    print(f"the page has {wrong[1]}, and not {wrong[2]}" if wrong else "the page is right")
-    sys.exit(bool(wrong))
+    finish(not wrong, f"the page has {wrong[1]}, and not {wrong[2]}" if wrong else "the page is right")

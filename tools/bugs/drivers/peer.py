@@ -1,143 +1,24 @@
-"""A small peer that speaks the link protocol to a node on loopback, and the parts of a cursor's text.
+"""A small peer that speaks the link protocol to a node on loopback, as a stranger."""
 
-Importing it makes every node start under a cap on memory, and keep its log beside its configuration.
-"""
-
-import base64
 import hashlib
 import hmac
-import json
 import os
 import resource
 import socket
-import struct
-import subprocess
 import time
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from harness import Node, binary
+from .blake3 import blake3
+from .node import Node
+from .postcard import Reader, blob, num, opt, seq
 
-MAX = (1 << 64) - 1
-MEMORY_CAP = 3 << 30
-
-
-def start_capped(node):
-    node.log = Path(node.config).with_name("log")
-    with node.log.open("ab") as log:
-        node.child = subprocess.Popen(
-            [binary(), "node", "--config", node.config],
-            stdout=log,
-            stderr=log,
-            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_CAP,) * 2),
-        )
-    node.pid = node.child.pid
-
-
-Node.start = start_capped
-
-
-def last_words(node):
-    """Where and why it panicked."""
-    lines = node.log.read_text(errors="replace").splitlines()
-    at = [n for n, line in enumerate(lines) if "panicked" in line or "memory allocation" in line]
-    return " ".join(lines[at[-1] : at[-1] + 2]).split("panicked at ")[-1] if at else ""
-
-
-def network_id(node):
-    return bytes.fromhex((Path(node.data) / "network").read_text().strip())
-
-
-# BLAKE3, which Python lacks.
-IV = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
-MIXES = (
-    (0, 4, 8, 12),
-    (1, 5, 9, 13),
-    (2, 6, 10, 14),
-    (3, 7, 11, 15),
-    (0, 5, 10, 15),
-    (1, 6, 11, 12),
-    (2, 7, 8, 13),
-    (3, 4, 9, 14),
-)
-
-
-def compress(chain, block, counter, flags):
-    v, m = [*chain, *IV[:4], counter, 0, len(block), flags], struct.unpack("<16I", block.ljust(64, b"\0"))
-    for _ in range(7):
-        for n, (a, b, c, d) in enumerate(MIXES):
-            for word, first, second in ((m[2 * n], 16, 12), (m[2 * n + 1], 8, 7)):
-                v[a] = v[a] + v[b] + word & 0xFFFFFFFF
-                x = v[d] ^ v[a]
-                v[d] = (x >> first | x << 32 - first) & 0xFFFFFFFF
-                v[c] = v[c] + v[d] & 0xFFFFFFFF
-                x = v[b] ^ v[c]
-                v[b] = (x >> second | x << 32 - second) & 0xFFFFFFFF
-        m = [m[n] for n in (2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8)]
-    return [v[n] ^ v[n + 8] for n in range(8)]
-
-
-def blake3(data, key=None, flags=None):
-    words, flags = struct.unpack("<8I", key) if key else IV, flags or (16 if key else 0)
-
-    def tree(data, counter, root):
-        if len(data) > 1024:
-            left = 1024 << ((len(data) - 1) // 1024).bit_length() - 1
-            both = tree(data[:left], counter, 0) + tree(data[left:], counter + left // 1024, 0)
-            return compress(words, struct.pack("<16I", *both), 0, flags | 4 | root)
-        chain = words
-        for at in range(0, max(len(data), 1), 64):
-            chain = compress(
-                chain, data[at : at + 64], counter, flags | (at == 0) | (2 | root) * (at + 64 >= len(data))
-            )
-        return chain
-
-    return struct.pack("<8I", *tree(data, 0, 8))
-
-
-def derive_key(context, material):
-    return blake3(material, blake3(context.encode(), flags=32), 64)
-
-
-def short_hash(data):
-    return hashlib.sha256(data).digest()[:16]
-
-
-def topic_id(network, name):
-    return short_hash(derive_key("ledgerpost 2 topic key", network + name.encode()))
-
-
-# Postcard.
-def num(*numbers):
-    out = bytearray()
-    for number in numbers:
-        while number > 127:
-            out.append(number & 127 | 128)
-            number >>= 7
-        out.append(number)
-    return bytes(out)
-
-
-def blob(data):
-    return num(len(data)) + data
-
-
-def seq(items):
-    return num(len(items)) + b"".join(items)
-
-
-def opt(item):
-    return b"\0" if item is None else b"\1" + item
-
-
-def frame(kind, *fields):
-    return blob(num(FRAMES.index(kind)) + b"".join(fields))
-
-
+CAPPED = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_DATA, (3 << 30, 3 << 30))}
+"""Options for nodes whose memory a peer might use up."""
 FRAMES = [
     "Unknown",
     "Request",
@@ -168,35 +49,18 @@ FRAMES = [
 ]
 
 
-class Reader:
-    def __init__(self, data):
-        self.data, self.at = data, 0
-
-    def take(self, count):
-        self.at += count
-        return self.data[self.at - count : self.at]
-
-    def num(self):
-        number = shift = 0
-        while True:
-            byte = self.take(1)[0]
-            number, shift = number | (byte & 127) << shift, shift + 7
-            if byte < 128:
-                return number
-
-    def blob(self):
-        return self.take(self.num())
+def frame(kind: str, *fields: bytes) -> bytes:
+    return blob(num(FRAMES.index(kind)) + b"".join(fields))
 
 
-def checked(topic, body):
-    """A part of a cursor's text. Its sum has no secret."""
-    return base64.urlsafe_b64encode(body + blake3(topic + body)[:6]).decode().rstrip("=")
+def network_id(node: Node) -> bytes:
+    return bytes.fromhex((node.data / "network").read_text().strip())
 
 
 class Peer:
     """Dials `node` with a new key, as any stranger can."""
 
-    def __init__(self, node, seed=None):
+    def __init__(self, node: Node, seed: bytes | None = None) -> None:
         seed, network = seed or os.urandom(32), network_id(node)
         self.key = Ed25519PrivateKey.from_private_bytes(seed)
         self.id, self.number = self.key.public_key().public_bytes_raw(), os.urandom(4)
@@ -226,40 +90,45 @@ class Peer:
         static = self.crypt(self.exchange(ephemeral, noise[:32]).decrypt, 0, noise[32:80])
         cipher = self.exchange(ephemeral, static)
         self.host = self.crypt(cipher.decrypt, 0, noise[80:])[:32]
-        self.finish = self.crypt(cipher.encrypt, 1, self.static.public_key().public_bytes_raw())
-        self.finish += self.crypt(self.exchange(self.static, noise[:32]).encrypt, 0, self.id + bytes(16) + self.path())
-        self.secrets, self.ciphers = self.split(b""), {}
+        finish = self.crypt(cipher.encrypt, 1, self.static.public_key().public_bytes_raw())
+        finish += self.crypt(self.exchange(self.static, noise[:32]).encrypt, 0, self.id + bytes(16) + self.path())
+        self.finish: bytes | None = finish
+        self.secrets, self.closed = self.split(b""), False
+        self.ciphers: dict[tuple[int, int], AESGCM] = {}
         self.stamp = self.sent = self.acked = self.below = self.newest = self.read = self.cost = self.freed = 0
-        self.ahead, self.parts, self.unacked, self.frames, self.closed = set(), {}, {}, [], False
+        self.ahead: set[int] = set()
+        self.parts: dict[int, dict[int, bytes]] = {}
+        self.unacked: dict[int, bytes] = {}
+        self.frames: list[tuple[str, bytes]] = []
 
-    def path(self):
+    def path(self) -> bytes:
         """Its round trip, and the largest packet that came."""
         return num(0, 1_000_000, 1232)
 
-    def mix(self, data):
+    def mix(self, data: bytes) -> None:
         self.hash = hashlib.sha256(self.hash + data).digest()
 
-    def split(self, material):
+    def split(self, material: bytes) -> tuple[bytes, bytes]:
         secret = hmac.digest(self.chain, material, "sha256")
         first = hmac.digest(secret, b"\1", "sha256")
         return first, hmac.digest(secret, first + b"\2", "sha256")
 
-    def exchange(self, private, public):
+    def exchange(self, private: X25519PrivateKey, public: bytes) -> AESGCM:
         self.chain, key = self.split(private.exchange(X25519PublicKey.from_public_bytes(public)))
         return AESGCM(key)
 
-    def crypt(self, way, nonce, data):
+    def crypt(self, way: Callable[[bytes, bytes, bytes], bytes], nonce: int, data: bytes) -> bytes:
         out = way(nonce.to_bytes(12, "big"), data, self.hash)
         self.mix(max(data, out, key=len))
         return out
 
-    def cipher(self, side, stamp):
+    def cipher(self, side: int, stamp: int) -> AESGCM:
         epoch = side, stamp >> 25
         if epoch not in self.ciphers:
             self.ciphers[epoch] = AESGCM(blake3(epoch[1].to_bytes(8, "little"), self.secrets[side])[:16])
         return self.ciphers[epoch]
 
-    def seal(self, contents):
+    def seal(self, contents: bytes) -> None:
         self.stamp += 1
         stamp = self.stamp.to_bytes(6, "little")
         head = b"\1" + self.number + (b"\1" + stamp + blob(self.finish) if self.finish else b"\0" + stamp)
@@ -268,10 +137,10 @@ class Peer:
         except ConnectionRefusedError:
             self.closed = True
 
-    def ack(self):
+    def ack(self) -> bytes:
         return opt(num(self.below, 0, self.newest, 0, self.read, self.sent, 0))
 
-    def send(self, *frames, size=1100):
+    def send(self, *frames: bytes, size: int = 1100) -> None:
         """One batch, within the window."""
         batch, name = b"".join(frames), self.sent
         self.cost += len(batch) + 256
@@ -282,15 +151,15 @@ class Peer:
             self.sent += 1
             self.seal(self.ack() + opt(num(self.sent - 1, 0, 0) + self.unacked[self.sent - 1]))
 
-    def wait(self, done, seconds=5):
+    def wait(self, done: Callable[[], object], seconds: float = 5) -> bool:
         """Takes packets until `done`, and sends again what seems lost."""
         deadline = time.monotonic() + seconds
         while not done() and not self.closed and time.monotonic() < deadline:
             if not self.pump(0.05) and self.acked in self.unacked:
                 self.seal(self.ack() + opt(num(self.acked, 3) + self.unacked[self.acked]))
-        return done()
+        return bool(done())
 
-    def pump(self, seconds=0):
+    def pump(self, seconds: float = 0) -> int:
         """Takes the packets that have come, and puts their frames in `frames`."""
         count = segments = 0
         while True:
@@ -312,7 +181,7 @@ class Peer:
             self.seal(self.ack() + opt(None))
         return count
 
-    def take(self, it):
+    def take(self, it: Reader) -> bool:
         if it.num():
             below = it.num()
             for number in range(self.acked, below):
@@ -346,80 +215,46 @@ class Peer:
                 self.frames.append((FRAMES[body[0]], body[1:]))
         return True
 
-    def got(self, kind):
+    def got(self, kind: str) -> list[bytes]:
         return [body for name, body in self.frames if name == kind]
 
-    def greet(self, credential=None, directory=1, clock=None, checkpoint=None):
+    def greet(self) -> bool:
         """Says hello, with no address, and waits for the node's welcome."""
-        clock = time.time_ns() // 1000 if clock is None else clock
+        clock = time.time_ns() // 1000
         self.send(
             frame(
                 "Hello",
-                opt(credential),
+                opt(None),
                 opt(None),
                 num(0),
                 opt(None),
-                num(directory, clock),
-                opt(checkpoint),
+                num(1, clock),
+                opt(None),
                 opt(None),
                 num(0, 3, 0, 0),
             )
         )
         self.send(frame("Place", num(1, 0, 0, 0), seq([])))
-        return bool(self.wait(lambda: self.got("Place")))
+        return self.wait(lambda: self.got("Place"))
 
-    def close(self):
+    def close(self) -> None:
         if not self.closed:
             self.line.send(b"\1" + self.number + b"\2" + bytes(16))
         self.line.close()
 
 
-def member(net, operator):
-    """The seed and the credential of a relay that `operator` has set up, and stopped."""
-    node = net.add(operator)
-    node.kill()
-    home = Path(node.config).parent
-    shown = json.loads((home / "credential.json").read_text())
-
-    def link(it):
-        ends = [it["grant"][serials][end] for serials in ("operators", "nodes") for end in ("start", "end")]
-        return bytes.fromhex(it["grant"]["operator"]) + num(*ends) + bytes.fromhex(it["signature"])
-
-    chain = bytes.fromhex(shown["chain"]["founder"]) + seq([link(it) for it in shown["chain"]["links"]])
-    return bytes.fromhex((home / "node.key").read_text().strip()), num(shown["serial"]) + bytes.fromhex(
-        shown["signature"]
-    ) + chain
-
-
-def shared_key(peer, other):
-    y, prime = int.from_bytes(other, "little") & (1 << 255) - 1, (1 << 255) - 19
-    point = ((1 + y) * pow(1 - y, -1, prime) % prime).to_bytes(32, "little")
-    return derive_key("ledgerpost 1 shared key", peer.static.exchange(X25519PublicKey.from_public_bytes(point)))
-
-
-def cap_uplink(node, rate):
+def cap_uplink(node: Node, rate: str) -> None:
     """Starts it again with that setting."""
-    node.child.terminate()
-    node.child.wait()
-    config = Path(node.config)
-    config.write_text(f'uplink = "{rate}"\n' + config.read_text())
+    node.stop()
+    node.config.write_text(f'uplink = "{rate}"\n' + node.config.read_text())
     node.start()
 
 
-def metric(node, name):
-    with node.open("GET", "/metrics") as reply:
-        return next(
-            int(line.split()[1])
-            for line in reply.read().decode().splitlines()
-            if line.startswith(f"ledgerpost_{name} ")
-        )
-
-
-def chat_during(node, seconds, work, pages=False):
+def chat_during(node: Node, seconds: int, work: Callable[[], object], pages: bool = False) -> list[tuple[int, float]]:
     """Calls `work` again and again, while a user of `node` publishes four times a second. With `pages`, every second
     request is for a page. Returns each status and its time."""
 
-    def request(number):
+    def request(number: int) -> tuple[int, float]:
         time.sleep(max(0, start + number / 4 - time.monotonic()))
         began = time.monotonic()
         topic = f"topic{number % 7}"
@@ -434,7 +269,7 @@ def chat_during(node, seconds, work, pages=False):
         return list(answers)
 
 
-def overhear_and_withdraw(topics, is_direct=False):
+def overhear_and_withdraw(topics: Sequence[bytes], is_direct: bool = False) -> list[bytes]:
     return [
         it
         for topic in topics

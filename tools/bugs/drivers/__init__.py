@@ -1,0 +1,1 @@
+"""What the cases share. They drive a built Ledgerpost from outside, as its users and operators would."""
