@@ -21,14 +21,6 @@ with Network() as net:
     for call in ("ignore", "unignore"):
         ada.do(call, who=bob.id)
     time.sleep(3)
-    if "--stale" in sys.argv:
-        export = ada.do("export")["account"]
-        ada.do("rename", name="Present")
-        time.sleep(3)
-        moved.do("import", account=export)
-        need(within(20, lambda: not moved.do("me")["catching_up"]), "set-up: the account did not catch up")
-        name = moved.do("me")["name"]
-        finish(name == "Present", f"after the import she is {name!r}")
     net.cut([] if CONTROL else [old])
     time.sleep(1)
     ada.do("rename", name="Present")

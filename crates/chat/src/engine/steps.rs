@@ -357,12 +357,7 @@ impl Engine {
         if is_new {
             view.check_caught_up()?;
         }
-        let own = account.is_undated().then(|| (account.name.clone(), account.ignored.clone()));
         model.accounts.import(&mut model.driver, asker, account)?;
-        if let Some((name, ignored)) = own {
-            model.driver.rename(id, name, rooms::Position::ZERO)?;
-            ignored.into_iter().try_for_each(|it| model.driver.ignore(id, it, true))?;
-        }
         if is_new {
             model.messages.timeline.note_import(id, model.host.clock().wall())?;
             model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;

@@ -141,10 +141,10 @@ impl Chat {
             )
             .await?;
         }
-        let call = attempt.map(|it| it.call).unwrap_or_default();
-        let call = base::codec::encode(&(&code, &name, call));
-        let token =
-            Token(hex::encode(&blake3::keyed_hash(&self.sign_up_key, &call).as_bytes()[..24]));
+        let token = attempt.map_or_else(Token::generate, |Attempt { call, .. }| {
+            let call = base::codec::encode(&(&code, &name, call));
+            Token(hex::encode(&blake3::keyed_hash(&self.sign_up_key, &call).as_bytes()[..24]))
+        });
         let user = names::user_name(&name, &users::hash(users::hash(&token.0).0));
         let is_new = self.service.sign_up(code, user, token.clone()).await?;
         let user = self.service.authenticate(&token.0)?;

@@ -13,7 +13,7 @@ impl Keeper {
     /// The bytes that it takes so while it is full, and those that it carries for other origins.
     /// Anybody can make a message late, so over a retention each is under 1% of its disk.
     pub fn carrying_rate(&self) -> Rate {
-        let daily = self.condition.max_bytes as f64;
+        let daily = (self.condition.max_bytes / 4096).max(128 << 10) as f64;
         Rate::new(daily / (24.0 * 3600.0), daily)
     }
 
