@@ -741,6 +741,7 @@ These describe the commit that they name. [Scale](../docs/scale.md) and [Perform
 - [The latest verdict on each](promise-verdicts.md)
 - [Tests that were shown to fail on 0.1.0](tests-that-fail-on-the-first-release.md)
 - [Reviews of the tests that were changed or deleted](tests-that-were-loosened.md)
+- [What is left of the eleven groups of known losses, and fresh seeds](what-is-left-of-the-eleven-groups.md)
 - [Known issues that had no test, and why most stay](known-issues-without-tests.md)
 - [What the libraries and standards really do](reading-the-libraries.md)
 

@@ -1,0 +1,54 @@
+# What is left of the eleven groups
+
+The losses and wrong answers of 0.4.0 were sorted into eleven groups by cause, which named 50 tests. Each was looked up again by its name: 41 are mended, 3 were replaced, and 6 are still expected to fail.
+
+| group | still expected to fail | the attempt | told in |
+|---|---|---|---|
+| 1 A restored log | none | | |
+| 2 A checkpoint has two copies | none | | |
+| 3 Order rests on waits | none | | |
+| 4 Clients choose times | none | | |
+| 5 Restores are guessed | none | | |
+| 6 Rooms' follow-up | none | | |
+| 7 The node answers while unsure | `lost_sign_up_burns_link` | The token follows from the code and the name. The case passes, and eight who race for three uses all get a token, the same one. | below |
+| | `a_cursor_from_just_after_a_burst…` | An inherited note is judged by its keeper's mark. The test passes, and a real loss goes untold. | [notes](notes-that-clear-more.md#a-burst-just-before-the-cursor-after-a-refill) |
+| | `a_message_that_is_later_than_the_archive…` | The stream gives it. The test passes, and three others get a message twice. | [once only](one-stream-once.md#why-a-message-beyond-the-archive-must-end-a-stream) |
+| | `one_who_joins_without_catching_up…` | No warning where the trail has the message. The test passes, and two others skip one in silence. | [IRC](what-irc-cannot-tell.md#a-warning-in-vain-k34) |
+| 8 A chapter takes writes after it closes | `…past_the_limits_on_carrying` | No limit. The test passes, and one store has its fellows carry all 20 of its large messages, where 6 are allowed. | below |
+| 9 Arrivals and cursors | none | | |
+| 10 An account is its key | none | | |
+| 11 Data of 0.3.0 | `old_export_loses_to_backup` | The export wins. The case passes, and an older export then undoes a later rename. | below |
+
+The three that were replaced tested mechanisms that are gone. `a_try_that_was_called_void…loses_its_disk` became `a_refused_try_is_one_message…loses_its_disk`. Two of group 5, on a folder that was left and a disk that was rolled back, went with [the users' log](the-users-log.md).
+
+## Three attempts
+
+The commit "Try the plain answers to three open bugs" has them, and the next takes them back. Each was run once, against its own test and the opposite one. They are the plainest answers, and they confirm what [had been reasoned](a-second-look-at-known-losses.md#those-that-stay): each trades one wrong answer for another.
+
+- **The sign-up.** Whoever has the link and knows a name gets that account.
+- **Carrying.** The two tests are one scenario with opposite demands, since the honest failure and the abuse leave the same copies. To charge the origin instead was not built: a store could then have each of an honest origin's messages carried home at its cost.
+- **The export.** Its case got a mode `--stale` for this, which passes without the change.
+
+## Narrower forms that are open
+
+Mending a group's tests left these behind, which are expected to fail too.
+
+| group | test | attempt |
+|---|---|---|
+| 1 | `power_cut_takes_the_logs_end` | Not attempted. [On paper](a-second-look-at-known-losses.md#those-that-stay) it takes two syncs in a row for each publish. |
+| 2 | `…though_no_copy_has_arrived`, `…though_one_is_a_stranger`, `…its_disk_with_all_its_custodians`, `…wait_seconds_for_the_cpu` | Not attempted here. See [custodians](checkpoints-have-custodians.md). |
+| 3 | `a_slow_first_page…`, and two trials whose readers stay behind | [Four changes](the-origin-says-what-has-failed.md#readers-that-leave-with-their-first-page), of which two were kept. |
+| 4 | `…not_repeated_though_the_root_is_down` | Not attempted. [On paper](the-origin-says-what-has-failed.md#repeats-after-a-keeper-fails) it would lose the retries of 0.4.0. |
+| 5 | `forgotten_log_revives_access --keyless --rolled-back` | Not attempted. Its files are those of an upgrade. |
+| 9 | `pages_have_no_hole_while_unknown_successors…`, `…do_not_repeat_a_whole_backlog` | Not attempted here. The second needs one keeper's word to be enough, which a liar could use to hide messages. |
+| 10 | `a_thief_is_shut_out…` | Not attempted. [It takes a second secret](what-rooms-cannot-mend.md#a-key-cannot-be-replaced-k44). |
+| 7 | `…dead_keepers_is_refused_for_load`, `…seventeen_moves…` | Not attempted. The first names a false cause, and the second is late. Neither loses anything. |
+
+## Fresh seeds
+
+| commit | seeds | failed |
+|---|---|---|
+| 156f5089 | 961: 88000000 to 88000060, and 88000100 to 88000999 | 88000012 |
+
+In 88000012 a stream's wide page was refused as `TooHot`, 10.5 s after all nodes had been short of CPU, where the trials allow 10 s. That is the known issue of an overload which outlasts its load, and it was not traced further.
+It has no test of its own, since each change to the core moves a seed.
