@@ -21,6 +21,7 @@ mod link;
 mod links;
 mod load;
 mod noise;
+mod overflow;
 mod pace;
 mod packet;
 mod random;

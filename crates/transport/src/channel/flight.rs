@@ -57,6 +57,7 @@ pub struct Sent {
     stamp: Option<Instant>,
     /// `None` until it is first sent.
     timing: Option<Timing>,
+    pub resends: u8,
 }
 
 impl Sent {
@@ -94,7 +95,7 @@ impl Flight {
         self.fresh += 1;
         self.bytes += bytes;
         self.segments.reserve_exact(usize::from(self.segments.capacity() == 0));
-        let sent = Sent { chunks, needs, bytes, stamp: None, timing: None };
+        let sent = Sent { chunks, needs, bytes, stamp: None, timing: None, resends: 0 };
         self.upload_bytes += sent.upload_bytes();
         self.segments.push_back(Some(sent));
     }
@@ -159,6 +160,7 @@ impl Flight {
             self.due.shrink_to(32);
         }
         let sent = self.segments[(number - self.first) as usize].as_mut().expect("it is due");
+        sent.resends = sent.resends.saturating_add(sent.timing.is_some().into());
         let timing = if sent.timing.is_some() { Timing::Overdue } else { timing(&mut sent.needs) };
         (sent.stamp, sent.timing) = (Some(stamp), Some(timing));
         if let Timing::WhenQuiet(delay) = timing {
@@ -269,6 +271,11 @@ impl Flight {
         }
         self.timer = timer;
         Ok(losses)
+    }
+
+    /// How often a segment that is in flight has been sent again.
+    pub fn resends(&self, number: u64) -> u8 {
+        self.segments[(number - self.first) as usize].as_ref().map_or(0, |it| it.resends)
     }
 
     pub fn has_timed_out(&self) -> bool {

@@ -41,6 +41,7 @@ use self::trip::{Timeouts, Trip};
 use self::watch::Watch;
 use super::handling::{ACK_DELAY, Answer, Handling};
 use super::lateness::Lateness;
+use super::overflow;
 use super::traffic::Kind;
 use super::voices::Voice;
 
@@ -256,7 +257,8 @@ impl Channel {
 
     fn pace(&mut self, now: Instant, bytes: usize) {
         self.congestion.on_sent(now, self.trip.shortest(), bytes);
-        self.paced = self.congestion.paced_until(now, self.trip.shortest());
+        let held = self.paced.filter(|&at| at > now);
+        self.paced = held.max(self.congestion.paced_until(now, self.trip.shortest()));
     }
 
     /// Whether [`Channel::poll`] has a segment.
@@ -300,8 +302,13 @@ impl Channel {
             (None, _) => Kind::Ack,
         };
         let mut contents = Contents { ack: None, segment };
-        if kind == Kind::Resend {
+        if let Some(Segment { number, timing: Timing::Overdue, .. }) = contents.segment {
             self.pace(now, codec::encoded_len(&contents));
+            // No window is small enough for one of a thousand links on a line that overflows.
+            let backlog = self.trip.backlog(now).max(node.backlog(now));
+            if backlog >= SATURATED && self.flight.resends(number) > 1 {
+                self.paced = self.paced.max(Some(now + backlog.min(overflow::LONGEST)));
+            }
         }
         if !self.has_segment() {
             self.own_backlog = node.backlog(now);
@@ -439,11 +446,16 @@ impl Channel {
         if ack.newest > self.stamp {
             return Err("an acknowledgement names what was never sent");
         }
-        let (before, mut awaits_proof) = (self.flight.bytes(), false);
+        let (before, mut awaits_proof, mut resends) = (self.flight.bytes(), false, None);
         self.flight.on_ack(ack, |sent| {
+            resends = resends.max(Some(sent.resends));
             self.clean_segments = self.clean_segments.saturating_add((!sent.needs.copy).into());
             awaits_proof |= sent.needs.request && sent.needs.purpose == Purpose::Publish;
         })?;
+        // A busy link's losses may be of its own making, and its window mends those.
+        if let Some((resends, voice)) = resends.zip(self.voice).filter(|_| before <= MAX_UNASKED) {
+            node.on_arrival(now, voice, resends);
+        }
         if awaits_proof && let Some(voice) = self.voice {
             node.on_publish_acknowledged(now, voice, is_bare);
         }

@@ -592,6 +592,23 @@ fn a_busy_peer_that_dies_is_given_up_later_and_is_sent_few_packets() {
 }
 
 #[test]
+fn a_link_to_a_backlogged_peer_pauses_once_it_has_lost_a_segment_twice() {
+    let waits = [1, 2].map(|losses| {
+        let mut pair = Pair::with_backlog(300 * MS);
+        pair.loses = Box::new(move |packet| packet <= losses);
+        pair.send(0, request(), 1, 100);
+        while pair.ends[1].frames.len() < 2 {
+            pair.run(MS);
+        }
+        let sent = pair.now;
+        pair.send(0, request(), 2, 100);
+        pair.run(3000 * MS);
+        pair.ends[1].frames[2].1 - sent
+    });
+    assert!(waits[0] == 20 * MS && (300 * MS..1000 * MS).contains(&waits[1]), "{waits:?}");
+}
+
+#[test]
 fn a_peer_from_which_anything_comes_keeps_its_link_through_seconds_without_an_acknowledgement() {
     let mut pair = Pair::new(|_| true);
     pair.send(0, request(), 0, 100);
