@@ -16,11 +16,13 @@ import re
 import shutil
 import signal
 import statistics
+import struct
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Mapping
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -35,6 +37,8 @@ SPEEDS = [1.0, 0.6, 1.45, 0.7, 1.2, 0.5, 2.0, 0.8]
 BURST_AT_S, BURST_S, BURST_FACTOR = 16, 10, 3
 # Which machine loses power and which is cut off, each from when to when. Of only four, the last loses power.
 DARK, DARK_S, CUT, CUT_S = 4, (5, 20), 2, (35, 45)
+# Which machine is choked, and from when to when it carries only so many datagrams a second.
+CHOKED, CHOKE_S, CHOKED_RATE = 1, (4, 14), 1200
 MOST_FAILED_WITH_QUORUM, MOST_PACKETS_OF_CALM, CALM_WITHIN_S = 0.001, 1.2, 5
 # Why some targets of --faults are not met yet.
 COSTLY_HEAL = "streams and links that come back fill the machines"
@@ -61,6 +65,7 @@ def arguments() -> argparse.Namespace:
     add("--burst", action="store_true", help="triples publishes and reads for 10 s, and times the recovery")
     add("--faults", action="store_true", help="after a calm run, one machine loses power, and then one is cut off")
     add("--one-slow", type=int, metavar="PERCENT", help="makes twenty machines, and pauses one for so much of the time")
+    add("--choke", type=int, metavar="RATE", help="one machine drops the datagrams beyond this, and at first far more")
     add("--start-only", action="store_true", help="times a cold start, and makes no traffic")
     add("--cost-us", type=float, help="of a datagram on a usual machine: 115, or 70 with --burst")
     add("--nodes-a-core", type=int, default=40)
@@ -79,6 +84,8 @@ def arguments() -> argparse.Namespace:
         parser.error("--faults needs four cores or more")
     if args.one_slow is not None and (args.faults or not 0 < args.one_slow <= 90):
         parser.error("--one-slow takes 1 to 90, and does not go with --faults")
+    if args.choke and (args.faults or args.one_slow or len(args.cores) <= CHOKED):
+        parser.error("--choke needs two cores or more, and does not go with --faults or --one-slow")
     # Machines take the cores in turn.
     args.machines = 20 if args.one_slow else len(args.cores)
     # Other clusters take theirs from 10000 on.
@@ -177,6 +184,13 @@ async def steal(groups: list[Child], percent: int, until: float) -> None:
             await asyncio.sleep(rng.expovariate(1 / mean_s))
 
 
+def choke(state: Path, rate: int) -> None:
+    """Sets the most datagrams a second of the machine that shares this file."""
+    with state.open("r+b") as file:
+        file.seek(16)
+        file.write(struct.pack("d", rate))
+
+
 def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
     program = os.environ.get("LEDGERPOST", "target/release/ledgerpost")
     shim, hosts, file = folder / "shim.so", folder / "hosts", folder / "workload.toml"
@@ -247,6 +261,9 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
             children.append(await asyncio.to_thread(subprocess.Popen[bytes], args.during, shell=True, process_group=0))
         if has_faults:
             await strike(at, drivers)
+        for second, rate in zip(CHOKE_S, (CHOKED_RATE, args.choke)) if args.choke else []:
+            await asyncio.sleep(at + second - time.time())
+            choke(folder / f"rate-{CHOKED}", rate)
         if args.one_slow:
             await steal([ups[-1], drivers[-1]], args.one_slow, at + args.duration_s)
         reads = await read_more(nodes, workload, at) if args.burst else None
@@ -274,15 +291,15 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
             back = re.findall(r"ready after ([\d.]+)", said("up")[args.dark])
             seen["back_after_s"] = next(map(float, back), float("inf"))
             outages[args.dark] = (DARK_S[0], DARK_S[1] + round(min(seen["back_after_s"], args.duration_s)))
-        if args.one_slow:
-            seen["others"] = merge(lit, {machines[-1]: (0, args.duration_s)})
+        if args.one_slow or args.choke:
+            seen["others"] = merge(lit, {CHOKED if args.choke else machines[-1]: (0, args.duration_s)})
         return merge(lit, outages) | seen
 
     first = measure(False)
     return {**measure(True), "calm": first} if args.faults and not args.start_only else first
 
 
-def kinds(counters: dict[str, float], each: float) -> str:
+def kinds(counters: Mapping[str, float], each: float) -> str:
     sent = {name.removesuffix("_packets_sent"): n / each for name, n in counters.items() if "_packets_sent" in name}
     return ", ".join(f"{name} {n:.1f}" for name, n in sorted(sent.items()) if n >= 0.05)
 
@@ -394,6 +411,9 @@ def judge(args: argparse.Namespace, report: Json) -> list[Gate]:
     if others := report.get("others"):
         print(f"the others'   {others['publishes']['offered']} publishes: {times(others['publishes'])}")
         print(f"              {others['history']['offered']} pages: {times(others['history'])}")
+    if args.choke:
+        last = sum((it["by_core"][CHOKED] for it in steps[-5:]), Counter[str]())
+        print(f"choked        in each of its last seconds: {kinds(last, 5 * STEP_S)}")
     print(f"busy          {statistics.median(load):.0f}% ({min(load):.0f}% to {max(load):.0f}%)")
     print(f"packets       {packets_a_publish(report):.0f} a publish: {kinds(report['counters'], offered)}")
     if args.faults:
