@@ -27,6 +27,7 @@ mod quiet;
 mod recent;
 mod replay;
 mod room;
+mod sighting;
 mod sink;
 mod surroundings;
 #[cfg(test)]
@@ -171,7 +172,9 @@ impl Streams {
             }
             Frame::Poll { topic, stream, prompt } => {
                 self.feeds.on_poll(cx, link, (topic, stream), prompt);
-                if self.channels.sinks(topic).any(|sink| sink == link) {
+                if prompt {
+                    self.channels.on_inquiry(cx, link, (topic, stream));
+                } else if self.channels.sinks(topic).any(|sink| sink == link) {
                     self.channels.probe(cx, topic, channel::PROBE_PAUSE);
                 }
             }

@@ -171,6 +171,12 @@ impl Host for Surroundings<'_> {
             && crate::bells::can_ring(self.net.directory, &self.id, self.is_member, topic)
     }
 
+    fn answers_inquiries(&self, link: LinkId, topic: TopicId) -> bool {
+        // They came with the same release.
+        self.net.links.get(link).is_some_and(|it| it.software.shares(Abilities::BELLS))
+            && self.net.directory.all_can(self.group(topic), Abilities::BELLS)
+    }
+
     fn cell_groups(&self) -> Vec<&Group> {
         let span = self.net.links.cell().span();
         self.net.directory.groups_in(span).filter(|_| span != base::Span::ALL).collect()

@@ -72,8 +72,9 @@ pub enum Frame {
         #[serde(with = "extensible")]
         item: Item,
     },
-    /// Asks a witness for a report. While it is `prompt`, it sends the next ones unasked.
-    /// Sent to a source, it only shows whether that is still there, and is passed on towards the root.
+    /// Asks a witness for a report. While it is `prompt`, it answers at once and sends the next ones unasked.
+    /// Sent to a source, it shows whether that is still there, and is passed on towards the root. If it is
+    /// `prompt`, the root then sends fresh reports down.
     Poll {
         topic: TopicId,
         stream: u64,

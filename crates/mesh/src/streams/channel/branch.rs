@@ -75,6 +75,10 @@ impl Branch {
         self.sinks.iter().chain(&self.waiting).map(|sink| sink.link)
     }
 
+    pub fn sink(&self, link: LinkId, stream: u64) -> Option<&Sink> {
+        self.sinks.iter().find(|sink| sink.link == link && sink.stream == stream)
+    }
+
     /// Those that have not been told to go elsewhere.
     pub fn staying(&self) -> impl Iterator<Item = LinkId> {
         self.sinks.iter().chain(&self.waiting).filter(|it| !it.is_leaving).map(|sink| sink.link)

@@ -121,10 +121,13 @@ impl Channel {
     /// its place in the tree instead.
     pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, to: NodeId) {
         if self.root.is_none() && self.search.moves < MOST_MOVES {
-            let place = Tree::of(cx.host, self.topic).above(&cx.host.id()).first().copied();
+            let is_good = |it: &NodeId| self.pulse.as_ref().is_none_or(|own| own.left != Some(*it));
+            let place =
+                Tree::of(cx.host, self.topic).above(&cx.host.id()).into_iter().find(is_good);
+            let to = Some(to).filter(is_good);
             self.search.moves += 1;
             self.search.is_spreader |= place.is_some();
-            self.shortcut.redirect(place.or(Some(to)).filter(|&it| Some(it) != cx.host.peer(link)));
+            self.shortcut.redirect(place.or(to).filter(|&it| Some(it) != cx.host.peer(link)));
             self.cut_short(cx, agenda);
         }
     }

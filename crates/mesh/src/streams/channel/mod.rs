@@ -8,6 +8,7 @@
 mod branch;
 mod choice;
 mod crowd;
+mod pulse;
 mod root;
 mod search;
 mod shortcut;
@@ -20,6 +21,7 @@ use base::{Instant, Map, NodeId, Refusal, TopicId};
 use self::branch::Branch;
 pub use self::branch::Filled;
 pub use self::crowd::keepers_in_turn;
+use self::pulse::Pulse;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::shortcut::Shortcut;
@@ -38,6 +40,10 @@ const MAX_EARLY: usize = 8 << 20;
 /// sink asks, and if a message that a tip has named is late.
 pub const PROBE_PAUSE: Duration = Duration::from_secs(2);
 pub const SUSPECTS_PAUSE: Duration = Duration::from_secs(8);
+/// The inquiries of a channel's sinks and followers that come within this time go up as one.
+const INQUIRY_PAUSE: Duration = Duration::from_millis(400);
+/// About the bytes of an answer to one.
+const ANSWER_BYTES: usize = 512;
 
 #[derive(Default)]
 pub struct Channels {
@@ -55,6 +61,21 @@ struct Channel {
     shortcut: Shortcut,
     branch: Branch,
     probed: Instant,
+    /// While its source's messages follow each other closely.
+    pulse: Option<Box<Pulse>>,
+}
+
+impl Channel {
+    /// Has the root send fresh reports of all keepers down the whole tree.
+    fn inquire(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        if self.root.is_some() {
+            self.plan_round(cx, agenda);
+        } else if self.search.is_over() && cx.now - self.probed >= INQUIRY_PAUSE {
+            self.probed = cx.now;
+            let Source { link, stream, .. } = self.sources[0];
+            cx.out.send(link, Frame::Poll { topic: self.topic, stream, prompt: true });
+        }
+    }
 }
 
 /// What a channel tells this node's followers. Every report in it is genuine.
@@ -232,6 +253,16 @@ impl Channels {
         }
     }
 
+    /// A sink wants fresh reports, which nobody pays for.
+    pub fn on_inquiry(&mut self, cx: &mut Cx, link: LinkId, (topic, stream): (TopicId, u64)) {
+        if let Some(channel) = self.channels.get_mut(&topic)
+            && let Some(relayed) = channel.branch.sink(link, stream).map(|it| it.relayed)
+            && cx.host.passes_on(link, ANSWER_BYTES, relayed)
+        {
+            channel.inquire(cx, &mut self.agenda);
+        }
+    }
+
     /// Moves every channel whose source is `lost`.
     pub fn leave(&mut self, cx: &mut Cx, lost: LinkId) {
         self.for_each(cx, |cx, channel, agenda| {
@@ -282,7 +313,11 @@ impl Channels {
 
     pub fn wake(&mut self, cx: &mut Cx) {
         while let Some((at, topic)) = self.agenda.timers.pop_due(cx.now) {
-            self.with(cx, topic, |cx, channel, agenda| channel.on_timer(cx, agenda, at));
+            self.with(cx, topic, |cx, channel, agenda| {
+                channel.on_timer(cx, agenda, at);
+                channel.on_pulse_timer(cx, agenda, at);
+                channel.on_round_timer(cx, agenda, at);
+            });
         }
     }
 
@@ -312,9 +347,9 @@ impl Channels {
             return Err(Refusal::RelayBusy);
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
-            let (sources, root, shortcut, branch) = Default::default();
+            let (sources, root, shortcut, branch, pulse) = Default::default();
             let search = Search::new(now);
-            Box::new(Channel { topic, sources, root, search, shortcut, branch, probed: now })
+            Box::new(Channel { topic, sources, root, search, shortcut, branch, probed: now, pulse })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))

@@ -28,6 +28,8 @@ const POLL_AFTER: Duration = Duration::from_secs(10);
 /// or after this many, though at most once a second.
 const POLL_MESSAGES: usize = 64;
 const POLL_PAUSE: Duration = Duration::from_secs(1);
+/// A round waits so long for the witnesses, and the next begins no sooner than this after it.
+const ROUND: Duration = Duration::from_millis(400);
 /// A poll may come too soon for a message that is younger than this.
 const UNSETTLED: Duration = Duration::from_secs(3);
 /// A witness that has not answered a poll by then may be replaced. Both frames wait for company.
@@ -56,6 +58,23 @@ pub struct Root {
     polled: Instant,
     unpolled: usize,
     poll_is_due: bool,
+    round: Round,
+}
+
+/// An [inquiry](Channel::inquire) has all keepers polled at once, and their reports go down alone.
+#[derive(Clone, Copy, PartialEq)]
+enum Round {
+    /// The next may begin then.
+    Over(Instant),
+    Due(Instant),
+    /// Until then, or until all have answered.
+    Open(Instant),
+}
+
+impl Default for Round {
+    fn default() -> Self {
+        Self::Over(Instant(0))
+    }
 }
 
 /// This node's own log is one too.
@@ -123,6 +142,10 @@ impl Channel {
         }
         witness.asked = None;
         self.unblock(cx, agenda, link, is_answer);
+        let Root { round, witnesses, .. } = self.root();
+        if matches!(round, Round::Open(_)) && witnesses.values().all(|it| it.asked.is_none()) {
+            self.end_round(cx, agenda);
+        }
         self.settle(cx, agenda);
         Ok(())
     }
@@ -204,7 +227,7 @@ impl Channel {
         }
         self.source(link).expect("it has sent this").started = true;
         if self.root().unpolled >= POLL_MESSAGES && cx.now - self.root().polled >= POLL_PAUSE {
-            self.poll(cx);
+            self.poll(cx, false);
         }
         if self.branch.last_message == Some(cx.now) || self.root().unpolled > 0 {
             self.plan_poll(cx, agenda);
@@ -265,15 +288,47 @@ impl Channel {
         }
     }
 
-    fn poll(&mut self, cx: &mut Cx) {
+    pub(super) fn plan_round(&mut self, cx: &Cx, agenda: &mut Agenda) {
+        if let Root { round, begun: true, .. } = self.root()
+            && let Round::Over(earliest) = *round
+        {
+            *round = Round::Due(earliest.max(cx.now));
+            agenda.timers.set(earliest.max(cx.now), self.topic);
+        }
+    }
+
+    pub(super) fn on_round_timer(&mut self, cx: &mut Cx, agenda: &mut Agenda, at: Instant) {
+        match self.root.as_ref().map(|root| root.round) {
+            Some(Round::Due(due)) if due == at => {
+                self.root().round = Round::Open(cx.now + ROUND);
+                agenda.timers.set(cx.now + ROUND, self.topic);
+                self.poll(cx, true);
+            }
+            Some(Round::Open(until)) if until == at => self.end_round(cx, agenda),
+            _ => {}
+        }
+    }
+
+    fn end_round(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        let root = self.root();
+        root.round = Round::Over(cx.now + ROUND);
+        if !root.unsent.is_empty() {
+            let unsent = root.take_unsent();
+            self.pass(cx, agenda, unsent, Vec::new());
+        }
+    }
+
+    /// In a round, its own log reports too. The homes then stay prompt until the next poll.
+    fn poll(&mut self, cx: &mut Cx, is_round: bool) {
         let root = self.root.as_mut().expect("only a root polls");
         // A resumed stream repeats what no second keeper has listed, if that is thousands.
-        let is_busy = root.unpolled >= POLL_MESSAGES;
+        let is_busy = is_round || root.unpolled >= POLL_MESSAGES;
         (root.polled, root.unpolled) = (cx.now, 0);
-        for source in self.sources.iter().filter(|it| it.link != LOCAL && it.started) {
+        for source in self.sources.iter().filter(|it| it.started && (is_round || it.link != LOCAL))
+        {
             let witness = &mut root.witnesses[&source.link];
             witness.asked.get_or_insert(cx.now);
-            let (stream, prompt) = (source.stream, witness.is_prompt);
+            let (stream, prompt) = (source.stream, is_round || witness.is_prompt);
             let poll = Frame::Poll { topic: self.topic, stream, prompt };
             match is_busy {
                 true => cx.out.send(source.link, poll),
@@ -291,7 +346,7 @@ impl Channel {
         let uncovered = self.branch.last_message.is_some_and(|at| at + UNSETTLED > root.polled);
         let polls = uncovered || root.unpolled > 0;
         if polls {
-            self.poll(cx);
+            self.poll(cx, false);
         }
         if polls || is_owed {
             self.plan_poll(cx, agenda);

@@ -165,19 +165,22 @@ impl Feed {
             && self.opening.is_none()
         {
             self.flush(cx, topic);
-            (0..self.roots.len()).for_each(|at| self.tell(cx, topic, at, self.mark(cx, topic)));
+            for at in 0..self.roots.len() {
+                self.tell(cx, topic, (at, false), self.mark(cx, topic));
+            }
         }
     }
 
     /// Reports up to `to` to the root in place `at`.
-    fn tell(&mut self, cx: &mut Cx, topic: TopicId, at: usize, to: Stamp) {
+    fn tell(&mut self, cx: &mut Cx, topic: TopicId, (at, at_once): (usize, bool), to: Stamp) {
         loop {
             let report = self.sign(cx, topic, self.tail.after(self.roots[at].told, to));
             let root = &mut self.roots[at];
             root.told = report.to;
             root.untold = (self.tail.last() > root.told).then_some(cx.now);
             let is_long = report.arrivals.len() >= BATCH_RECORDS / 2;
-            let send = if root.prompt || is_long { Sink::send } else { Sink::send_later };
+            let send =
+                if at_once || root.prompt || is_long { Sink::send } else { Sink::send_later };
             send(&mut root.sink, cx, Item::Batch(Batch::free(topic, Some(report), None)));
             if root.told >= to {
                 return self.tail.trim(to);
@@ -338,7 +341,8 @@ impl Feeds {
         if let Some(at) = feed.roots.iter().position(asker) {
             feed.flush(cx, topic);
             feed.roots[at].prompt = prompt && !feed.roots[at].eager;
-            feed.tell(cx, topic, at, feed.mark(cx, topic) - SETTLING);
+            let settling = if prompt { BRIEF_SETTLING } else { SETTLING };
+            feed.tell(cx, topic, (at, prompt), feed.mark(cx, topic) - settling);
             feed.remind(&mut self.reminders, cx.now, topic);
         }
     }
@@ -437,7 +441,7 @@ impl Feeds {
                     mark
                 };
                 if root.due() <= cx.now && feed.tail.has_between(root.told, to) {
-                    feed.tell(cx, topic, at, to);
+                    feed.tell(cx, topic, (at, false), to);
                 }
             }
             feed.reminder = Instant::MAX;

@@ -316,6 +316,10 @@ impl Host for Node {
         &self.cell_stores
     }
 
+    fn answers_inquiries(&self, _: LinkId, _: TopicId) -> bool {
+        true
+    }
+
     fn can_ring(&self, _: TopicId) -> bool {
         false
     }
