@@ -284,6 +284,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The reading node holds a sender until it has proof](the-reader-holds-a-sender.md)
 - [A cursor names the held messages that it has passed](a-cursor-names-what-it-has-passed.md)
 - [The origin says what has failed, and reads for order have a budget](the-origin-says-what-has-failed.md)
+- [The root keeps time for its crowd: a silent source is left, and order needs no read](the-root-keeps-time.md)
 - [A retry is the same message](idempotency.md)
 - [One connection's publishes leave in order](keyed-publishes-in-order.md)
 - [A key is bound to its payload](two-payloads-on-one-key.md)

@@ -87,6 +87,8 @@ pub enum Command {
     CatchUp,
     /// The core's own. The same, but by a read that has yet to begin, however lately the stream has heard.
     Sweep,
+    /// The core's own. The same for what had been acknowledged by then, which a live feed shows with no read.
+    Confirm(base::Instant),
     /// Ends the subscription that was made with the same [`Call`]. Not answered.
     Unsubscribe,
     /// Answered by [`Reply::Status`].

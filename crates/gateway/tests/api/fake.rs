@@ -256,7 +256,7 @@ impl Core {
             }
             Command::TestAddress | Command::Ping => return,
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
-            Command::Sweep => unreachable!("only the core sweeps"),
+            Command::Sweep | Command::Confirm(_) => unreachable!("they are the core's own"),
         };
         self.replies.push((call, reply));
     }

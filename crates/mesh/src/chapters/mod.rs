@@ -162,8 +162,10 @@ impl Chapters {
                 }
                 None
             }
-            Command::CatchUp | Command::Sweep if let Some(stream) = self.streams.get_mut(&call) => {
-                stream.catch_up(now.instant, &mut self.calls, matches!(command, Command::Sweep));
+            Command::CatchUp | Command::Sweep | Command::Confirm(_)
+                if let Some(stream) = self.streams.get_mut(&call) =>
+            {
+                stream.catch_up(now.instant, &mut self.calls, &command);
                 self.advance_stream(now.instant, call);
                 None
             }

@@ -52,8 +52,16 @@ pub struct Stream {
     current_until: Instant,
     /// By when it must say that it is.
     awaited: Option<Instant>,
-    /// Each leg must then [sweep](Command::Sweep).
-    must_sweep: bool,
+    /// What each leg must then show.
+    demand: Demand,
+}
+
+/// The [`Command`] of that name.
+#[derive(Clone, Copy, PartialEq)]
+enum Demand {
+    CatchUp,
+    Confirm(Instant),
+    Sweep,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -124,7 +132,7 @@ impl Stream {
             outsets,
             current_until: Instant(0),
             awaited: handover.awaited,
-            must_sweep: false,
+            demand: Demand::CatchUp,
         };
         if handover.owes_page {
             stream.answer(calls);
@@ -142,10 +150,15 @@ impl Stream {
     }
 
     /// Its legs are asked as it [advances](Self::advance).
-    pub fn catch_up(&mut self, now: Instant, calls: &mut Calls, must_sweep: bool) {
-        self.must_sweep = must_sweep || self.must_sweep && self.awaited.is_some();
+    pub fn catch_up(&mut self, now: Instant, calls: &mut Calls, command: &Command) {
+        self.demand = match (self.awaited.map(|_| self.demand), command) {
+            (None | Some(Demand::CatchUp), Command::CatchUp) => Demand::CatchUp,
+            (None, Command::Confirm(through)) => Demand::Confirm(*through),
+            // One answer must do for both.
+            _ => Demand::Sweep,
+        };
         self.awaited = Some(now + DEADLINE);
-        if now < self.current_until && !self.must_sweep {
+        if now < self.current_until && self.demand == Demand::CatchUp {
             return self.end_wait(calls, Ok(()));
         }
         self.legs.values_mut().for_each(|leg| leg.currency = Currency::Unknown);
@@ -429,7 +442,7 @@ impl Stream {
                 State::Due(at) if at <= now || is_wanted => {}
                 State::Following(call) if is_past => calls.cancel(call),
                 State::Following(_) if is_wanted => {
-                    leg.catch_up(calls, self.must_sweep);
+                    leg.catch_up(calls, self.demand);
                     continue;
                 }
                 _ => continue,
@@ -450,7 +463,7 @@ impl Stream {
                 State::Following(call)
             };
             if self.awaited.is_some() && leg.currency != Currency::CaughtUp {
-                leg.catch_up(calls, self.must_sweep);
+                leg.catch_up(calls, self.demand);
             }
         }
         if has_lost {
@@ -566,10 +579,14 @@ impl Leg {
     }
 
     /// One that drains must only just have asked for its page.
-    fn catch_up(&mut self, calls: &mut Calls, must_sweep: bool) {
+    fn catch_up(&mut self, calls: &mut Calls, demand: Demand) {
         self.currency = Currency::Asked;
         if let State::Following(call) = self.state {
-            let command = if must_sweep { Command::Sweep } else { Command::CatchUp };
+            let command = match demand {
+                Demand::CatchUp => Command::CatchUp,
+                Demand::Confirm(through) => Command::Confirm(through),
+                Demand::Sweep => Command::Sweep,
+            };
             calls.push(Action::Command(call, command));
         }
     }

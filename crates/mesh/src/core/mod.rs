@@ -207,7 +207,7 @@ impl Core {
             streams: Streams::new(now, setup.feeds, saved.take(Shelf::Watchers)),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
                 .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
-            order: Order::new(setup.seed),
+            order: Order::default(),
             calls: OpenCalls::default(),
             turns: Turns::default(),
 
@@ -348,6 +348,7 @@ impl Core {
             | Command::Listen { .. }
             | Command::CatchUp
             | Command::Sweep
+            | Command::Confirm(_)
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),

@@ -152,7 +152,7 @@ impl Held {
     }
 
     /// Makes [`Self::due`] exact.
-    fn review(&mut self) {
+    pub fn review(&mut self) {
         self.due = Instant::MAX;
         for at in 0..self.lines.len() {
             self.judge(*self.lines.get_index(at).expect("there are so many").0);
@@ -204,6 +204,7 @@ impl Held {
     fn settle_before(&mut self, number: Number) {
         let Entry { ref message, came, settled, .. } = self.entries[&number];
         let (until, answered) = match message.predecessor.map(|it| it.standing) {
+            Some(Standing::UNTOLD) => (Stamp(0), came),
             Some(Standing::Open(span)) => (message.key.sent_at - span, came),
             _ => (Stamp::MAX, settled),
         };

@@ -1,11 +1,11 @@
 //! A stream gives each sender's messages in the order that they were sent.
 //!
 //! The origin names each message's *predecessor* ([`senders`]). The reading node holds a message until it
-//! has given that one ([`stream`]), or until a read shows that it is not to come ([`proof`]). No wait ends
+//! has given that one ([`stream`]), or until the keepers show that it is not to come ([`proof`]). No wait ends
 //! because its time is up. Other senders go on, with cursors that name what they have passed ([`recall`]).
 //!
 //! Subscriptions pass through here, and it needs of the parts below only their cursors,
-//! [`Command::History`] and [`Command::Sweep`].
+//! [`Command::History`], [`Command::Sweep`] and [`Command::Confirm`].
 
 mod given;
 mod held;
@@ -17,9 +17,8 @@ mod senders;
 mod stream;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use base::{Bucket, Instant, Map, Now, Stamp};
+use base::{Instant, Map, Now, Stamp};
 
 use self::given::Given;
 use self::recall::Recall;
@@ -27,8 +26,6 @@ pub use self::senders::Senders;
 use self::stream::Stream;
 use crate::api::{Call, Command, Reply, Start};
 use crate::timers::Timers;
-
-const STAGGER: Duration = Duration::from_secs(2);
 
 #[expect(clippy::large_enum_variant, reason = "it is taken at once")]
 pub enum Action {
@@ -58,17 +55,12 @@ struct Shared {
     /// The reads under way, and the weight of what is held.
     reads: usize,
     weight: usize,
-    /// The budgets of live streams' reads.
-    haste: Bucket,
-    overdue: Bucket,
     /// This node's own requests are queueing.
     is_strained: bool,
     /// No store runs release 0.4.0. So cursors may name what they have passed, which that cannot read.
     may_name: bool,
     /// This node's clock at the last tick.
     wall: Stamp,
-    /// How long this node puts off a read that a whole crowd of subscribers may have to make at one moment.
-    stagger: Duration,
 }
 
 impl Shared {
@@ -83,11 +75,6 @@ impl Shared {
 }
 
 impl Order {
-    pub fn new(seed: u64) -> Self {
-        let stagger = STAGGER.mul_f64(fastrand::Rng::with_seed(seed).f64());
-        Self { shared: Shared { stagger, ..Shared::default() }, ..Self::default() }
-    }
-
     /// Returns what the parts below are to do with a user's command, if anything.
     pub fn handle_command(
         &mut self,
@@ -139,7 +126,7 @@ impl Order {
             (_, Reply::Page(page))
                 if let Some((mut recall, limits)) = self.recalls.swap_remove(&call) =>
             {
-                match recall.on_page(now, page) {
+                match recall.on_users_page(now, page) {
                     Ok(Some(read)) => self.shared.actions.push_back(Action::Command(call, read)),
                     over => return Some(Reply::Page(over.map(|_| recall.into_page(limits)))),
                 }

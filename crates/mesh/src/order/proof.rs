@@ -1,7 +1,8 @@
 //! The reads which prove that nothing is still to come before a held message.
 //!
 //! A publish that is under way is in no read. So a read proves something only for messages that were
-//! [settled](Entry::settled) when it began. A stream makes one read at a time.
+//! [settled](Entry::settled) when it began. A stream makes one read at a time. A live one has the
+//! parts below [confirm](Command::Confirm) that time instead, which costs a crowd no read.
 
 use std::time::Duration;
 
@@ -22,14 +23,6 @@ pub const GRACE: Duration = Duration::from_secs(1);
 pub const CLOCK_STEP: Duration = Duration::from_secs(10);
 /// Anybody on a message's way can give it a false predecessor. This is all that it costs a stream.
 const READS: Rate = Rate::new(0.5, 24.0);
-/// A late predecessor is most likely on its way, and short of CPU. This is all that a node's live streams read
-/// in haste. Past that, or under strain, each waits a publish's deadline, and then only sweeps.
-const HASTE: Rate = Rate::new(0.02, 4.0);
-/// Those sweeps. One that succeeds within [`GRACE`] shows that its keepers have time, and costs nothing. A
-/// quicker one pays for up to one more. See `journal/the-origin-says-what-has-failed.md`.
-const OVERDUE: Rate = Rate::new(0.1, 8.0);
-/// In a busy topic a crowd may make the same sweep. So there this is the time that costs nothing.
-const BRISK: Duration = Duration::from_millis(250);
 /// Of all streams at once.
 const MAX_READS: usize = 256;
 /// The limits of the probes before a sweep. A cursor may lead to many repeats first.
@@ -60,6 +53,8 @@ impl Look {
 enum Kind {
     /// The parts below read history to its end, and give what they find.
     Sweep,
+    /// They give all that was acknowledged by then.
+    Confirm(Instant),
     /// For a stream that is far from that end: what has it yet to read?
     Probe(Call),
     /// For the message with the first key, a page that ends at the second.
@@ -72,11 +67,6 @@ pub struct Reading {
     under_way: Option<(Kind, Instant)>,
     not_before: Instant,
     pause: Backoff,
-    /// When the last slow or failed sweep ended, and until when the next waits for want of [`HASTE`].
-    last: Instant,
-    pub put_off: Instant,
-    /// If the last was paid from [`OVERDUE`]: whether its topic was busy.
-    overdue: Option<bool>,
     /// Since the last sweep, or the last that proved all.
     probes: usize,
     /// Its last read was a look.
@@ -92,8 +82,7 @@ pub struct Situation<'a> {
     pub is_paced: bool,
     pub may_be_behind: bool,
     /// It has had its backlog, and nobody waits to join it.
-    pub can_wait: bool,
-    pub is_busy: bool,
+    pub is_live: bool,
     /// Its pages take so long that its reader may leave before a probe has ended.
     pub is_slow: bool,
 }
@@ -104,7 +93,7 @@ impl Reading {
     }
 
     pub fn is_sweeping(&self) -> bool {
-        matches!(self.under_way, Some((Kind::Sweep, _)))
+        matches!(self.under_way, Some((Kind::Sweep | Kind::Confirm(_), _)))
     }
 
     pub fn awaits(&self, page: Call) -> bool {
@@ -115,7 +104,7 @@ impl Reading {
     pub fn due(&self, held: &Held) -> Instant {
         match self.under_way {
             Some((_, began)) => began + 2 * DEADLINE,
-            None => held.due.max(self.not_before).max(self.put_off),
+            None => held.due.max(self.not_before),
         }
     }
 
@@ -135,30 +124,6 @@ impl Reading {
             return;
         }
         let due: Vec<_> = held.unclear().filter(|it| it.due <= now).collect();
-        let unhurried = due[0].came.max(self.last) + DEADLINE + shared.stagger;
-        let may_hasten = !stream.can_wait
-            || now < unhurried && !shared.is_strained && shared.haste.take(now, HASTE, 1.0);
-        // Only a read can show what a message follows that names none.
-        let is_needed = |it: &&Entry| Name::before(&it.message).is_none() && it.settled <= now;
-        if !may_hasten && now < unhurried && (shared.is_strained || !due.iter().any(is_needed)) {
-            self.put_off = unhurried;
-            return;
-        } else if shared.reads >= MAX_READS
-            || !may_hasten && shared.overdue.left(now, OVERDUE) < 1.0
-            || !reads.take(now, READS, 1.0)
-        {
-            self.not_before = now + reads.wait(now, READS, 1.0).max(PAUSE.0);
-            return;
-        }
-        self.overdue =
-            (!may_hasten && shared.overdue.take(now, OVERDUE, 1.0)).then_some(stream.is_busy);
-        let mut ask = |start, limit| {
-            let (topic, max_bytes) = (stream.topic.clone(), usize::MAX);
-            shared.read(
-                stream.call,
-                Command::History { topic, start, limit, max_bytes, partial: true },
-            )
-        };
         // The first that came goes first, so even a reader that stays only for a moment gets on.
         // But one probe can serve all the lines that have been dated.
         let spares_probe = |it: &Entry| stream.is_slow && (it.opened.is_some() || it.lap.is_some());
@@ -166,9 +131,23 @@ impl Reading {
             due.iter().find(|it| it.looks == Look::OLD && (it.settled > now || spares_probe(it)));
         let first = undated.or(due.first()).expect("one is due");
         // Within a lap a probe may list what has been given, and the message's age then tells more.
-        let is_worth_a_look =
-            undated.is_some() || first.settled > now || self.probes == 1 && !self.has_looked;
-        let kind = match first.looks.first().filter(|_| is_worth_a_look && may_hasten) {
+        let is_worth_a_look = undated.is_some()
+            || first.settled > now
+            || self.probes == 1 && !self.has_looked && !stream.is_live;
+        let look = first.looks.first().filter(|_| is_worth_a_look);
+        let is_read = look.is_some() || !stream.is_live;
+        if is_read && (shared.reads >= MAX_READS || !reads.take(now, READS, 1.0)) {
+            self.not_before = now + reads.wait(now, READS, 1.0).max(PAUSE.0);
+            return;
+        }
+        let mut ask = |start, limit| {
+            let (topic, max_bytes) = (stream.topic.clone(), usize::MAX);
+            shared.read(
+                stream.call,
+                Command::History { topic, start, limit, max_bytes, partial: true },
+            )
+        };
+        let kind = match look {
             Some(&look) => {
                 let key =
                     if look == Look::DateLine { held.last_old(first) } else { first.message.key };
@@ -176,9 +155,13 @@ impl Reading {
                 let page = ask(Start::Before(Cursor::at(stream.topic.id(), key)), limit);
                 Kind::Look(page, look, first.message.key, key)
             }
-            None if stream.is_paced
-                || may_hasten && stream.may_be_behind && self.probes < PROBES.len() =>
-            {
+            None if stream.is_live => {
+                let settled = held.unclear().map(|it| it.settled).filter(|at| *at <= now);
+                let through = settled.max().unwrap_or(now);
+                shared.actions.push_back(Action::Command(stream.call, Command::Confirm(through)));
+                Kind::Confirm(through)
+            }
+            None if stream.is_paced || stream.may_be_behind && self.probes < PROBES.len() => {
                 Kind::Probe(ask(
                     Start::After(stream.place.clone().afresh()),
                     PROBES[self.probes.min(1)],
@@ -192,43 +175,30 @@ impl Reading {
         self.under_way = Some((kind, now));
         self.has_looked = matches!(kind, Kind::Look(..));
         match kind {
-            Kind::Sweep => self.probes = 0,
+            Kind::Sweep | Kind::Confirm(_) => self.probes = 0,
             Kind::Probe(_) => self.probes += 1,
             Kind::Look(..) => {}
         }
         shared.reads += 1;
     }
 
-    /// Returns when the sweep began, if it `is_whole`.
-    pub fn on_swept(
-        &mut self,
-        now: Instant,
-        shared: &mut Shared,
-        is_whole: bool,
-    ) -> Option<Instant> {
-        let (_, began) = self.under_way.take()?;
-        let is_quick = is_whole && now - began < GRACE;
-        let refund = match self.overdue.filter(|_| is_whole) {
-            Some(true) => (2.0 - (now - began).div_duration_f64(BRISK)).max(0.0),
-            Some(false) => (2.0 - (now - began).div_duration_f64(GRACE)).max(0.5),
-            None => 0.0,
-        };
-        shared.overdue.spend(now, OVERDUE, -refund);
-        self.last = if is_quick { self.last } else { now };
+    /// Returns by when all that was acknowledged has come, if the sweep `is_whole`.
+    pub fn on_swept(&mut self, now: Instant, is_whole: bool) -> Option<Instant> {
+        let (kind, began) = self.under_way.take()?;
         self.conclude(now, is_whole);
-        is_whole.then_some(began)
+        is_whole.then_some(if let Kind::Confirm(through) = kind { through } else { began })
     }
 
     /// Returns when a probe began that has found nothing unread.
     pub fn on_page(
         &mut self,
-        now: Instant,
+        (now, wall): (Instant, Stamp),
         held: &mut Held,
         page: Option<&Page>,
     ) -> Option<Instant> {
         let (kind, began) = self.under_way.take()?;
         if let Kind::Look(_, look, first, key) = kind {
-            take_look(now, held, (look, first, key), page);
+            take_look((now, wall), held, (look, first, key), page);
             return None;
         }
         // Any three keepers have each acknowledged message between them.
@@ -273,7 +243,7 @@ fn take_probe(held: &mut Held, began: Instant, page: &Page) -> bool {
 
 /// Takes the `page` that ends at `key`.
 fn take_look(
-    now: Instant,
+    (now, wall): (Instant, Stamp),
     held: &mut Held,
     (look, first, key): (Look, Key, Key),
     page: Option<&Page>,
@@ -286,9 +256,11 @@ fn take_look(
     let bursts: Set<_> =
         held.unclear().filter(|it| is_among(it)).map(|it| it.message.key).collect();
     let dated = page.filter(|it| matches!(&it.messages[..], [only] if only.key == key));
+    // A step of the keepers' clock, or a copy, makes a message seem older than it is. Its stamp must agree.
+    let most = (wall - key.sent_at).max(key.sent_at - wall);
     let dated = dated
         .filter(|_| !matches!(look, Look::Back(_)))
-        .and_then(|it| Some((it.signs.age?, it.signs.clock)));
+        .and_then(|it| Some((it.signs.age?.min(most), it.signs.clock)));
     let last = held.iter().map(|it| &it.message).find(|it| it.key == key);
     // A lap may be far older than a publish's deadline, and so meet a clock that was set back by more.
     let lineage: Set<_> = last.into_iter().flat_map(|it| held.lineage(it)).collect();

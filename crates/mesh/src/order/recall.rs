@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, Message, MessageId, Refusal, Set, Topic};
+use base::{Instant, Key, Map, Message, MessageId, Refusal, Set, Topic};
 
 use super::name::Sender;
 use crate::api::{Command, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
@@ -24,6 +24,26 @@ pub struct Recall {
     pub found: Option<Vec<Message>>,
     /// Some page may have left messages out.
     is_unsure: bool,
+    /// For a user's page: the one that follows the second place, once that has been asked for.
+    onward: Option<Option<Box<Page>>>,
+}
+
+/// The first of each sender among some messages.
+struct Firsts(Map<Sender, Key>);
+
+impl Firsts {
+    fn of<'a>(messages: impl IntoIterator<Item = &'a Message>) -> Self {
+        let mut firsts = Map::default();
+        for message in messages {
+            let first = firsts.entry(Sender::of(message)).or_insert(message.key);
+            *first = message.key.min(*first);
+        }
+        Self(firsts)
+    }
+
+    fn precede(&self, message: &Message) -> bool {
+        self.0.get(&Sender::of(message)).is_some_and(|first| *first < message.key)
+    }
 }
 
 impl Recall {
@@ -31,7 +51,7 @@ impl Recall {
     pub fn take(cursor: &mut Cursor, topic: &Topic, partial: bool) -> Option<Box<Self>> {
         let ahead = cursor.ahead.take().filter(|it| it.can_be_found())?;
         let (behind, topic) = (cursor.clone(), topic.clone());
-        let (began, first, stored, found, is_unsure) = Default::default();
+        let (began, first, stored, found, is_unsure, onward) = Default::default();
         Some(Box::new(Self {
             behind,
             ahead,
@@ -42,6 +62,7 @@ impl Recall {
             stored,
             found,
             is_unsure,
+            onward,
         }))
     }
 
@@ -82,6 +103,28 @@ impl Recall {
         Ok(next)
     }
 
+    /// The same for a user's page, which holds nothing back. So it must know which of their senders' earlier
+    /// messages are unread. With no time for that, it gives repeats.
+    pub fn on_users_page(
+        &mut self,
+        now: Instant,
+        page: Result<Box<Page>, Refusal>,
+    ) -> Result<Option<Command>, Refusal> {
+        if let Some(onward) = &mut self.onward {
+            *onward = Some(page?);
+            return Ok(None);
+        }
+        let next = self.on_page(now, page)?;
+        if self.found.as_ref().is_none_or(|it| it.len() == self.foremost().len()) {
+            return Ok(next);
+        } else if now - self.began >= PATIENCE {
+            self.found = None;
+            return Ok(None);
+        }
+        self.onward = Some(None);
+        Ok(Some(self.read(self.ahead.place.clone(), MAX_PAGE)))
+    }
+
     /// Those that were found, and before which nothing of their senders was unread when it began.
     pub fn foremost(&self) -> Set<MessageId> {
         let found: Set<_> = self.found.iter().flatten().map(|it| it.key.id).collect();
@@ -109,18 +152,42 @@ impl Recall {
             };
             messages.iter().take(limit.max(1)).take_while(fits).count()
         };
-        let Some(mut found) = self.found else {
-            let count = fitting(&page.messages);
+        let shorten = |page: &mut Page, count: usize| {
             if count < page.messages.len() {
                 page.messages.truncate(count);
                 page.cursors.truncate(count);
                 (page.newer, page.more) = (page.cursors[count - 1].clone(), true);
             }
+        };
+        let Some(found) = self.found else {
+            let count = fitting(&page.messages);
+            shorten(&mut page, count);
             return page;
         };
+        let (onward, mut passed) = (self.onward.flatten(), Passed::of(&found));
+        let (unread, passing) =
+            (onward.as_ref().map(|it| Firsts::of(&it.messages)), Firsts::of(&found));
+        let reach =
+            onward.as_ref().filter(|it| it.more).map(|it| it.messages.last().map(|it| it.key));
+        let is_next = |it: &Message| {
+            reach.is_none_or(|last| Some(it.key) <= last)
+                && !unread.as_ref().is_some_and(|unread| unread.precede(it))
+        };
+        let (mut found, mut rest): (Vec<_>, Vec<_>) = found.into_iter().partition(is_next);
+        if let Some(mut page) = onward.filter(|_| found.is_empty()) {
+            let before = page.messages.iter().take_while(|it| !passing.precede(it)).count();
+            let count = fitting(&page.messages[..before]).max(1);
+            shorten(&mut page, count);
+            let span = self.ahead.span + page.messages.len() as u64;
+            for cursor in page.cursors.iter_mut().chain([&mut page.newer]) {
+                *cursor = self.behind.with_ahead(cursor, passed.clone(), span);
+            }
+            page.more = true;
+            return page;
+        }
         let cursor = |passed| self.behind.with_ahead(&self.ahead.place, passed, self.ahead.span);
-        let mut passed = Passed::of(&found);
-        page.newer = cursor(Passed::of(&found.split_off(fitting(&found))));
+        rest.extend(found.split_off(fitting(&found)));
+        page.newer = cursor(Passed::of(&rest));
         found.sort_by_key(|it| it.key);
         let after = |message| {
             passed.remove(message);

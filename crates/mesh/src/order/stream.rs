@@ -52,12 +52,10 @@ pub struct Stream {
     numbering: Numbering,
     /// They have given all that was acknowledged before this, and is owed. `None` while they may have a backlog.
     whole: Option<Instant>,
-    /// The same by their own word, as of their last live message. It is taken only where no predecessor is named.
-    aged: Option<Instant>,
-    /// When their last two messages came, the earlier first.
-    heard: [Option<Instant>; 2],
     /// Why they are interrupted, and since when.
     trouble: Option<(Refusal, Instant)>,
+    /// When that was last over.
+    mended: Option<Instant>,
     told: Option<Refusal>,
     /// When the user last asked for a page, while its backlog lasts.
     paced: Option<Instant>,
@@ -137,9 +135,8 @@ impl Stream {
             lap: None,
             numbering: Numbering::default(),
             whole: after.is_none().then_some(now),
-            aged: None,
-            heard: [None; 2],
             trouble: None,
+            mended: None,
             told: None,
             paced,
             catch_up: None,
@@ -219,9 +216,8 @@ impl Stream {
     ) -> Option<Command> {
         if let Command::CatchUp = command {
             self.catch_up = Some(CatchUp { deadline: now + DEADLINE, through: None });
-            if let Some(Hold { held, reading, .. }) = self.hold.as_deref_mut() {
+            if let Some(Hold { held, .. }) = self.hold.as_deref_mut() {
                 held.update(|it| it.due = it.due.min(it.settled));
-                reading.put_off = now;
             }
             return Some(command);
         }
@@ -276,7 +272,7 @@ impl Stream {
                 self.trouble = Some((reason, self.trouble.map_or(now, |it| it.1)))
             }
             Reply::Notice(Notice::Live) => {
-                self.trouble = None;
+                (self.trouble, self.mended) = (None, Some(now));
                 if let Some(Hold { held, .. }) = self.hold.as_deref_mut() {
                     held.update(|it| it.is_proven |= follows_none_within(&it.message, SILENCE));
                 }
@@ -329,10 +325,6 @@ impl Stream {
             return None;
         }
         let is_backlog = self.paced.is_some() || self.whole.is_none() && !cursor.is_at_end();
-        self.heard = [self.heard[1], Some(now)];
-        if !is_backlog && self.lag(now, Some(&cursor)) == SILENCE {
-            self.aged = Some(now - SILENCE).filter(|it| *it > Instant(0));
-        }
         if message.predecessor.is_none()
             && !shared.may_name
             && cursor.bookmark.as_ref().is_some_and(|it| !is_backlog || it.doubted.is_some())
@@ -399,6 +391,11 @@ impl Stream {
 
     /// Holds `entry`, and chooses when to read for it. Stamps decide no more than that.
     fn add(&mut self, now: Instant, shared: &mut Shared, mut entry: Entry, is_backlog: bool) {
+        // Anybody can make a message seem old, or from the outset. That must not have a crowd look.
+        let is_young = now - self.opened < 2 * DEADLINE;
+        let was_held_up = self.trouble.is_some() || self.mended.is_some_and(|at| now - at < GRACE);
+        let may_be_old = (!self.is_live(now) || is_young || was_held_up && !shared.is_strained)
+            && shared.wall - entry.message.key.sent_at >= DEADLINE / 2;
         let hold = self.hold.get_or_insert_with(|| Hold::new(entry.latest - 1));
         let standing = standing_of(&entry.message);
         let span = match standing {
@@ -408,7 +405,7 @@ impl Stream {
         let is_at_outset =
             entry.message.key.sent_at - span <= self.outset && standing != Standing::UNTOLD;
         (entry.due, entry.looks) = match (Name::before(&entry.message), standing) {
-            (Some(_), Standing::Open(_)) if is_at_outset && !is_backlog => {
+            (Some(_), Standing::Open(_)) if is_at_outset && is_young && !is_backlog => {
                 (now + GRACE, Look::AT_OUTSET)
             }
             (Some(name), _) if is_at_outset && is_backlog => {
@@ -419,9 +416,7 @@ impl Stream {
             }
             _ if is_backlog => (now, Look::LATER),
             (None, Standing::Answered(_)) => (now, Look::LATER),
-            (_, Standing::Open(_)) if shared.wall - entry.message.key.sent_at < DEADLINE / 2 => {
-                (entry.settled + shared.stagger, &[][..])
-            }
+            (_, Standing::Open(_)) if !may_be_old => (entry.settled, &[][..]),
             _ => (now + GRACE, Look::LATER),
         };
         let sent_at = entry.message.key.sent_at;
@@ -473,7 +468,7 @@ impl Stream {
             && reading.is_sweeping()
         {
             shared.reads -= 1;
-            let whole = reading.on_swept(now, shared, outcome.is_ok());
+            let whole = reading.on_swept(now, outcome.is_ok());
             self.on_found(whole);
         }
         match (&mut self.catch_up, outcome) {
@@ -512,7 +507,8 @@ impl Stream {
             }
         } else if let Some(hold) = self.hold.as_deref_mut().filter(|it| it.reading.awaits(call)) {
             shared.reads -= 1;
-            let whole = hold.reading.on_page(now, &mut hold.held, page.ok().as_deref());
+            let whole =
+                hold.reading.on_page((now, shared.wall), &mut hold.held, page.ok().as_deref());
             self.on_found(whole);
         }
         self.advance(now, shared);
@@ -532,6 +528,7 @@ impl Stream {
             return;
         }
         self.timer = Instant::MAX;
+        let is_live = self.is_live(now);
         if let (Some(hold), Some(place)) = (self.hold.as_deref_mut(), &self.place) {
             let situation = Situation {
                 call: self.call,
@@ -539,26 +536,35 @@ impl Stream {
                 place,
                 is_paced: self.paced.is_some(),
                 is_slow: self.is_slow,
-                is_busy: self.heard[0].is_some_and(|at| now - at < SILENCE),
-                can_wait: self.paced.is_none()
-                    && self.catch_up.is_none()
-                    && (self.whole.is_some() || place.is_at_end() && now - self.opened > SILENCE),
+                is_live,
                 may_be_behind: self.whole.is_none() || self.trouble.is_some(),
             };
-            hold.held.update(|it| {
-                it.is_proven |= follows_none_within(&it.message, Duration::ZERO)
-                    && Some(it.settled) <= self.aged
-            });
+            hold.held.review();
             hold.reading.begin(now, shared, &mut self.reads, &hold.held, situation);
         }
         self.advance(now, shared);
     }
 
+    /// Whether it has had its backlog, and nobody waits to join it.
+    fn is_live(&self, now: Instant) -> bool {
+        let is_at_end = self.place.as_ref().is_some_and(Cursor::is_at_end);
+        self.paced.is_none()
+            && self.catch_up.is_none()
+            && (self.whole.is_some() || is_at_end && now - self.opened > SILENCE)
+    }
+
     /// Gives what may go, and says what has changed.
     fn advance(&mut self, now: Instant, shared: &mut Shared) {
         self.release(now, shared);
-        let first = self.hold.as_ref().and_then(|it| it.held.first()).map(|it| (it.0, it.1.came));
-        let held_up = first.map_or(Instant::MAX, |(_, came)| came + HELD_UP);
+        let first = self.hold.as_ref().and_then(|it| it.held.first());
+        // One sender's wait for its own publish is no trouble of the stream's.
+        let since = |it: &Entry| match standing_of(&it.message) {
+            Standing::UNTOLD => it.came,
+            _ if self.is_live(now) => it.came.max(it.settled),
+            _ => it.came,
+        };
+        let held_up = first.map_or(Instant::MAX, |it| since(it.1) + HELD_UP);
+        let first = first.map(|it| it.0);
         let trouble = self.trouble.map(|it| it.0);
         let trouble = trouble.or((held_up <= now).then_some(Refusal::Unreachable));
         if std::mem::replace(&mut self.told, trouble) != trouble {
@@ -566,7 +572,7 @@ impl Stream {
         }
         let mut next = Some(held_up).filter(|at| *at > now).unwrap_or(Instant::MAX);
         if let Some(CatchUp { deadline, through: Some(through) }) = self.catch_up {
-            match first.filter(|it| it.0 <= through) {
+            match first.filter(|it| *it <= through) {
                 None => self.end_catch_up(shared, Ok(())),
                 Some(_) if deadline <= now => self.end_catch_up(shared, Err(Refusal::Unreachable)),
                 Some(_) => next = next.min(deadline),

@@ -120,6 +120,7 @@ impl Streams {
             }
             Command::CatchUp => self.followers.catch_up(cx, call, false),
             Command::Sweep => self.followers.catch_up(cx, call, true),
+            Command::Confirm(through) => self.followers.confirm(cx, call, through),
             Command::Unsubscribe => self.followers.remove(call),
             _ => debug_assert!(false, "not a command for a stream"),
         }
@@ -426,6 +427,7 @@ impl Streams {
                 self.close_feed(host, topic)
             }
             Wish::Hurry(topic) => self.channels.hurry(topic),
+            Wish::Inquire(topic) => self.channels.inquire(cx, topic),
             Wish::Doubt(topic) => self.channels.doubt(cx, topic),
             Wish::Probe(topic) => self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE),
             Wish::Wake(topic, wake) => self.topics.on_wake(cx, topic, wake),

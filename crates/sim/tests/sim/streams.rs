@@ -8,6 +8,7 @@ pub mod joiners;
 mod lateness;
 mod order;
 mod paths;
+mod pulse;
 mod quiet;
 mod retries;
 mod spoilers;

@@ -124,7 +124,7 @@ fn chatty_senders_keep_their_order_beside_wrong_clocks_and_overlapping_faults() 
 }
 
 /// One of its readers is within a lap that lists mostly what it has had, and is still paging when the trial ends.
-const SLOW_POLLER: u64 = 171;
+const SLOW_POLLER: u64 = 166;
 
 #[test]
 #[should_panic(expected = "it breaks [HoleInCursor]")]

@@ -69,7 +69,7 @@ impl Channel {
     /// Has the root send fresh reports of all keepers down the whole tree.
     fn inquire(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         if self.root.is_some() {
-            self.plan_round(cx, agenda);
+            self.begin_round(cx, agenda);
         } else if self.search.is_over() && cx.now - self.probed >= INQUIRY_PAUSE {
             self.probed = cx.now;
             let Source { link, stream, .. } = self.sources[0];
@@ -251,6 +251,11 @@ impl Channels {
             let Source { link, stream, .. } = channel.sources[0];
             cx.out.send(link, Frame::Poll { topic, stream, prompt: false });
         }
+    }
+
+    /// A follower wants fresh reports.
+    pub fn inquire(&mut self, cx: &mut Cx, topic: TopicId) {
+        self.channels.get_mut(&topic).into_iter().for_each(|it| it.inquire(cx, &mut self.agenda));
     }
 
     /// A sink wants fresh reports, which nobody pays for.

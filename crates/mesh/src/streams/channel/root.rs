@@ -21,14 +21,14 @@ use crate::streams::host::Cx;
 use crate::streams::replay;
 use crate::streams::sink::weight;
 use crate::wire::cursor::{Marks, Name};
-use crate::wire::frame::{Batch, Frame, Item, Print, Report, Upstream};
+use crate::wire::frame::{Batch, Frame, Item, MAX_REPORTS, Print, Report, Upstream};
 
 /// Witnesses are polled this long after a message,
 const POLL_AFTER: Duration = Duration::from_secs(10);
 /// or after this many, though at most once a second.
 const POLL_MESSAGES: usize = 64;
 const POLL_PAUSE: Duration = Duration::from_secs(1);
-/// A round waits so long for the witnesses, and the next begins no sooner than this after it.
+/// A round waits so long for the witnesses, and answers the inquiries that come so soon after it too.
 const ROUND: Duration = Duration::from_millis(400);
 /// A poll may come too soon for a message that is younger than this.
 const UNSETTLED: Duration = Duration::from_secs(3);
@@ -66,9 +66,8 @@ pub struct Root {
 enum Round {
     /// The next may begin then.
     Over(Instant),
-    Due(Instant),
-    /// Until then, or until all have answered.
-    Open(Instant),
+    /// Until then, or until all have reported up to that mark.
+    Open(Instant, Stamp),
 }
 
 impl Default for Round {
@@ -142,8 +141,10 @@ impl Channel {
         }
         witness.asked = None;
         self.unblock(cx, agenda, link, is_answer);
-        let Root { round, witnesses, .. } = self.root();
-        if matches!(round, Round::Open(_)) && witnesses.values().all(|it| it.asked.is_none()) {
+        let Root { round, witnesses, marks, .. } = self.root();
+        if let Round::Open(_, mark) = *round
+            && witnesses.values().all(|it| marks.get(it.name) >= Some(mark))
+        {
             self.end_round(cx, agenda);
         }
         self.settle(cx, agenda);
@@ -218,10 +219,11 @@ impl Channel {
         let is_news = report.has_chapters && !std::mem::replace(&mut root.has_chapters, true);
         root.unsent.push(report);
         root.unpolled += parcels.len();
+        let most = if matches!(root.round, Round::Open(..)) { MAX_REPORTS - 1 } else { MAX_UNSENT };
         if !root.begun {
             let (reports, retired) = root.take_unsent();
             self.branch.keep(cx, self.topic, (&reports, &retired), &parcels);
-        } else if is_news || !parcels.is_empty() || root.unsent.len() > MAX_UNSENT {
+        } else if is_news || !parcels.is_empty() || root.unsent.len() > most {
             let unsent = root.take_unsent();
             self.pass(cx, agenda, unsent, parcels);
         }
@@ -288,24 +290,23 @@ impl Channel {
         }
     }
 
-    pub(super) fn plan_round(&mut self, cx: &Cx, agenda: &mut Agenda) {
-        if let Root { round, begun: true, .. } = self.root()
-            && let Round::Over(earliest) = *round
-        {
-            *round = Round::Due(earliest.max(cx.now));
-            agenda.timers.set(earliest.max(cx.now), self.topic);
+    pub(super) fn begin_round(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        let Ok(log) = cx.host.log(self.topic, self.search.view) else { return };
+        let root = self.root();
+        if root.begun && matches!(root.round, Round::Over(earliest) if earliest <= cx.now) {
+            root.round = Round::Open(cx.now + ROUND, log.mark - ROUND);
+            agenda.timers.set(cx.now + ROUND, self.topic);
+            self.poll(cx, true);
         }
     }
 
     pub(super) fn on_round_timer(&mut self, cx: &mut Cx, agenda: &mut Agenda, at: Instant) {
-        match self.root.as_ref().map(|root| root.round) {
-            Some(Round::Due(due)) if due == at => {
-                self.root().round = Round::Open(cx.now + ROUND);
-                agenda.timers.set(cx.now + ROUND, self.topic);
-                self.poll(cx, true);
-            }
-            Some(Round::Open(until)) if until == at => self.end_round(cx, agenda),
-            _ => {}
+        if self
+            .root
+            .as_ref()
+            .is_some_and(|root| matches!(root.round, Round::Open(until, _) if until == at))
+        {
+            self.end_round(cx, agenda);
         }
     }
 

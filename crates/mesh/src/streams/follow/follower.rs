@@ -8,6 +8,7 @@ use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
 use super::watch::{GRACE, QUICKEST_CHECK, Verdict, WITNESS_PATIENCE, Watch, longest_interval};
+use super::witnessed::{Clock, Confirmation};
 use super::{Handover, Manner, Queue};
 use crate::api::{CURRENT, Call, DEADLINE, Notice, Page, Reply};
 use crate::client::Cut;
@@ -62,11 +63,11 @@ pub struct Follower {
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
     /// Where its channel's messages come from.
-    source: LinkId,
+    pub source: LinkId,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
     /// When it last began a check.
-    checked: Instant,
+    pub checked: Instant,
     /// When the user last got a cursor, and a message.
     moved: Instant,
     pub fed: Option<Instant>,
@@ -75,6 +76,8 @@ pub struct Follower {
     pub current_until: Instant,
     /// By when it must say that it is, or else [`Instant::MAX`].
     awaited: Instant,
+    pub clock: Clock,
+    pub confirmation: Option<Box<Confirmation>>,
 }
 
 pub enum Stage {
@@ -136,6 +139,8 @@ impl Follower {
             suspicion: None,
             current_until: Instant(0),
             awaited: Instant::MAX,
+            clock: Clock::default(),
+            confirmation: None,
         })
     }
 
@@ -147,7 +152,8 @@ impl Follower {
     pub fn hand_over(&mut self) -> Handover {
         let fresh = Handover {
             outset: self.tally.as_mut().and_then(|it| it.outset.take()),
-            awaited: Some(self.awaited).filter(|it| *it < Instant::MAX),
+            awaited: (Some(self.awaited).filter(|it| *it < Instant::MAX))
+                .or(self.confirmation.as_ref().map(|it| it.deadline)),
             ..Handover::new(self.asked, self.call, self.topic.clone(), self.cursor().cloned())
         };
         let mut given =
@@ -182,6 +188,7 @@ impl Follower {
         retention: Option<Duration>,
     ) {
         self.source = source;
+        start.reports.iter().for_each(|report| self.clock.on_mark(cx.now, report.to));
         let was_quiet = std::mem::take(&mut self.is_quiet);
         if matches!(self.stage, Stage::Opening { .. }) {
             self.stage = Stage::Waiting { gap: false };
@@ -248,6 +255,7 @@ impl Follower {
         }
         let Some(tally) = self.tally.as_mut().filter(|_| !self.is_quiet) else { return Ok(()) };
         self.watch.on_batch(batch);
+        batch.reports.iter().for_each(|report| self.clock.on_mark(cx.now, report.to));
         let batch = &*tally.screen(batch);
         if matches!(self.stage, Stage::Live) {
             if let Some(arrived) = tally.next_arrival(batch) {
@@ -274,6 +282,8 @@ impl Follower {
 
     /// A source that says nothing may be cut off, so only a read shows that nothing is missing.
     pub fn catch_up(&mut self, cx: &mut Cx, queue: &mut Queue, must_sweep: bool) {
+        // Its answer is that to a confirmation too.
+        let must_sweep = self.confirmation.take().is_some() || must_sweep;
         self.awaited = cx.now + DEADLINE;
         if self.is_live() && cx.now < self.current_until && !must_sweep {
             return self.end_wait(cx, Ok(()));
@@ -326,6 +336,7 @@ impl Follower {
         if let Stage::Sweeping(sweep) = &self.stage {
             due = due.min(sweep.due());
         }
+        due = self.confirmation.as_ref().map_or(due, |it| it.due.min(it.deadline).min(due));
         if due < self.timer {
             self.timer = due;
             timers.set(due, self.call);
@@ -346,7 +357,7 @@ impl Follower {
             let cause = cause.filter(|it| !(is_silence(it) && cx.is_strained()));
             return Err(cause.unwrap_or(Refusal::Overloaded));
         } else if self.awaited <= cx.now {
-            self.end_wait(cx, Err(cause.unwrap_or(Refusal::Unreachable)));
+            self.end_wait(cx, Err(self.delay()));
         }
         let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
         if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {
@@ -380,7 +391,7 @@ impl Follower {
         verdict
     }
 
-    fn is_live(&self) -> bool {
+    pub fn is_live(&self) -> bool {
         matches!(self.stage, Stage::Live) && self.outage.is_none()
     }
 
@@ -447,6 +458,9 @@ impl Follower {
             return Ok(());
         };
         let cause = sweep.cause;
+        if let Some((page, _)) = page.as_ref().ok().filter(|it| it.0.signs.clock > Stamp(0)) {
+            self.clock.on_read(sweep.asked, page.signs.clock, self.topic.is_part());
+        }
         // Without a feed, no report has shown that nothing came meanwhile.
         let is_behind = cause == Cause::Absence || sweep.large || self.is_quiet;
         // History can repeat what is long forgotten, which is no reason to end a sound stream. But
@@ -592,6 +606,7 @@ impl Follower {
     }
 
     fn take_page(&mut self, cx: &mut Cx, page: Page, is_behind: bool) {
+        self.clock.on_mark(cx.now, page.signs.clock);
         let was_held_up = is_behind || self.told.is_some();
         if page.expired && was_held_up {
             cx.out.reply(self.call, Reply::Notice(Notice::Expired));
@@ -634,6 +649,11 @@ impl Follower {
     /// What holds it up, besides its own reading.
     pub fn hindrance(&self) -> Option<Refusal> {
         self.outage.map(|(reason, _)| reason).or(self.deafness)
+    }
+
+    /// Why it has not caught up in time.
+    pub fn delay(&self) -> Refusal {
+        self.hindrance().or(self.told).unwrap_or(Refusal::Unreachable)
     }
 
     pub fn answer(&mut self, cx: &mut Cx, cursor: Cursor) {

@@ -7,6 +7,7 @@ mod suspicion;
 mod sweep;
 mod tally;
 mod watch;
+mod witnessed;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -58,6 +59,7 @@ pub enum Wish {
     Doubt(TopicId),
     Hurry(TopicId),
     Probe(TopicId),
+    Inquire(TopicId),
     /// One without a feed has read a page, or needs a feed.
     Wake(TopicId, Wake),
     Feed(TopicId),
@@ -181,6 +183,14 @@ impl Followers {
         self.wishes.extend(self.all.get(&call).map(|it| Wish::Hurry(it.topic.id())));
         self.update(cx, call, |cx, follower, queue| {
             follower.catch_up(cx, queue, must_sweep);
+            Ok(())
+        });
+    }
+
+    pub fn confirm(&mut self, cx: &mut Cx, call: Call, through: Instant) {
+        self.wishes.extend(self.all.get(&call).map(|it| Wish::Hurry(it.topic.id())));
+        self.update(cx, call, |cx, follower, queue| {
+            follower.confirm(cx, queue, through);
             Ok(())
         });
     }
@@ -344,7 +354,7 @@ impl Followers {
                 }
                 self.tickets += 1;
                 self.reading.insert(self.tickets, if sweep.large { LARGE_SWEEP } else { 1 });
-                sweep.turn = Turn::Reading(self.tickets);
+                (sweep.turn, sweep.asked) = (Turn::Reading(self.tickets), cx.now);
                 let way = sweep.way(tally, keepers);
                 read(cx, follower, self.tickets, way);
             }
@@ -487,6 +497,9 @@ impl Followers {
         let Some(follower) = self.all.get_mut(&call) else { return };
         let held = follower.held_weight();
         let outcome = act(cx, follower, &mut self.queue);
+        if outcome.is_ok() && follower.pursue(cx, &mut self.queue) {
+            self.wishes.push_back(Wish::Inquire(follower.topic.id()));
+        }
         self.queue.held = self.queue.held + follower.held_weight() - held;
         follower.set_timer(&mut self.timers);
         if let Err(reason) = outcome {

@@ -64,6 +64,8 @@ pub enum Way {
 pub struct Sweep {
     pub cause: Cause,
     pub turn: Turn,
+    /// When it last asked for a page.
+    pub asked: Instant,
     pub failures: u8,
     pause: Backoff,
     pub headway: Headway,

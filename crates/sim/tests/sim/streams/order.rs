@@ -371,6 +371,37 @@ fn a_cursor_that_has_passed_a_held_message_leads_to_that_alone() {
     assert_eq!(paced.heard, [held]);
 }
 
+/// The reader leaves within a burst whose last message has come first.
+#[test]
+fn a_page_gives_a_message_that_its_cursor_has_passed_after_its_senders_earlier_ones() {
+    let (mut world, stream, _) = watched_stream();
+    let [_, sender, other] = world.relays()[..] else { unreachable!() };
+    let now = world.now();
+    let records =
+        [0, 1, 2, 3, 4].map(|it| world.seal(sender, now + it * SECOND / 1000, &topic(0), b"m"));
+    let mut after = None;
+    for (user, at) in (1..).zip([3_usize, 0, 1, 2, 4]) {
+        let last = at.checked_sub(1).map(|it| records[it].id());
+        let standing = last.map_or(Standing::Answered(Duration::MAX), |_| Standing::Open(SECOND));
+        let named = records[at].after(Predecessor::new(last, standing).into()).unwrap();
+        let call = Call { session: user << Call::USER_SHIFT, number: 0 };
+        world.inject(
+            sender,
+            world.now(),
+            Input::Command { call, command: Command::Publish(named) },
+        );
+        world.run_for(SECOND / 4);
+        after = after.or(world.events(stream).pop().map(|it| it.cursor));
+    }
+    let (mut after, mut read) = (after.unwrap(), Vec::new());
+    for _ in 0..4 {
+        let page = world.page(other, &topic(0), Start::After(as_text(&after)), 9).unwrap();
+        read.extend(ids(&page.messages));
+        after = page.newer;
+    }
+    assert_eq!(read, records.map(|it| it.id())[1..]);
+}
+
 fn as_text(cursor: &Cursor) -> Cursor {
     Cursor::decode(&cursor.encode(), topic(0).id()).unwrap()
 }

@@ -1,0 +1,102 @@
+//! Showing by the keepers' reports, and with no read, that a follower has all that was acknowledged by some time.
+//!
+//! The reports come down the feed once for a whole crowd. See `journal/the-root-keeps-time.md`.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, Stamp};
+
+use super::Queue;
+use super::follower::Follower;
+use crate::api::{DEADLINE, Reply};
+use crate::streams::host::Cx;
+use crate::streams::sighting::Sighting;
+
+/// One keeper's clock may be so far ahead of what the reports have shown.
+const SKEW: Duration = Duration::from_millis(500);
+/// A keeper's report reaches so near to the present, with some to spare.
+const SETTLING: Duration = Duration::from_millis(300);
+/// Between inquiries. After so many have failed, it reads.
+const PAUSE: Duration = Duration::from_secs(1);
+const INQUIRIES: u8 = 2;
+/// Between reads, while too few keepers answer for their reports to show anything.
+const REST: Duration = Duration::from_secs(2);
+/// A report that is so far ahead of the clock shows that this has stepped.
+const STEP: Duration = Duration::from_secs(1);
+
+/// The arrival clock, by which a follower dates its marks.
+#[derive(Default)]
+pub struct Clock {
+    sighting: Sighting,
+    /// It is by a read, and so is not slow. Reports alone are as slow as their way, which does only for
+    /// messages that come that same way.
+    is_timed: bool,
+}
+
+impl Clock {
+    pub fn on_mark(&mut self, now: Instant, mark: Stamp) {
+        self.is_timed &= mark - self.sighting.reading(now) < STEP;
+        self.sighting.note(now, mark);
+    }
+
+    /// Keepers have shown `stamp` to a read that was `asked` for then.
+    pub fn on_read(&mut self, asked: Instant, stamp: Stamp, is_part: bool) {
+        if stamp < self.sighting.reading(asked) || is_part && !self.is_timed {
+            *self = Self { sighting: Sighting { stamp, at: asked }, is_timed: true };
+        }
+    }
+}
+
+/// A [`Command::Confirm`](crate::Command::Confirm) that has yet to be answered.
+pub struct Confirmation {
+    through: Instant,
+    /// When it next inquires, and how often it has.
+    pub due: Instant,
+    inquiries: u8,
+    pub deadline: Instant,
+}
+
+impl Follower {
+    pub fn confirm(&mut self, cx: &mut Cx, queue: &mut Queue, through: Instant) {
+        if self.is_awaited() {
+            return self.catch_up(cx, queue, true);
+        }
+        let (due, deadline) = (cx.now.max(through + SKEW + SETTLING), cx.now + DEADLINE);
+        self.confirmation = Some(Confirmation { through, due, inquiries: 0, deadline }.into());
+    }
+
+    /// Answers its confirmation if it can. Returns whether its channel is to inquire.
+    pub fn pursue(&mut self, cx: &mut Cx, queue: &mut Queue) -> bool {
+        let Some(mut it) = self.confirmation.take() else { return false };
+        let (is_live, is_due) = (self.is_live(), it.due <= cx.now);
+        let lacks_reports = self.is_quiet || self.topic.is_part() && !self.clock.is_timed;
+        let (is_unsure, is_rested) = (self.watch.is_unsure, cx.now - self.checked >= REST);
+        if is_live && !lacks_reports && !is_unsure && self.has_all_through(cx.now, it.through) {
+            cx.out.reply(self.call, Reply::CaughtUp(Ok(())));
+        } else if it.deadline <= cx.now {
+            cx.out.reply(self.call, Reply::CaughtUp(Err(self.delay())));
+        } else if is_live
+            && (lacks_reports
+                || is_unsure && is_rested
+                || is_due && it.inquiries >= INQUIRIES && cx.may_check(self.source))
+        {
+            self.checked = cx.now;
+            self.catch_up(cx, queue, true);
+        } else {
+            if is_due {
+                (it.due, it.inquiries) = (cx.now + PAUSE, it.inquiries + u8::from(is_live));
+            }
+            self.confirmation = Some(it);
+            return is_due && is_live;
+        }
+        false
+    }
+
+    fn has_all_through(&self, now: Instant, time: Instant) -> bool {
+        let clock = self.clock.sighting;
+        self.cursor().is_some_and(|it| {
+            (it.lap.is_none() && it.rewind.is_none() && it.marks.len() >= COPIES)
+                && (clock.reading(time) + SKEW..=clock.reading(now)).contains(&it.marks.covered())
+        })
+    }
+}
