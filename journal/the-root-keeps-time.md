@@ -53,11 +53,12 @@ Both were older than this.
 | "Nothing tells which are under way" is written as a span of 12.7 days. A retry that was stamped further ahead so settled all its sender's held messages. | That span settles none. |
 | A look dated a message by the keepers' clock, which had just stepped. A copy's arrival also counts as 15.6 s older than it is. | The message's own stamp must agree. So it now takes a wrong clock as well. |
 
-A model's outside check found a third. A page gave the message that its cursor had passed at once, before the earlier ones that it had been held for. Unless it is its sender's first, the page now reads on from the second place too.
+A model's outside check found a third. A page gave the message that its cursor had passed at once, before the earlier ones that it had been held for. Unless it is its sender's first, the page now reads on from the second place too, and merges the two.
+Giving one or the other took a page for each turn between them, and a trial's reader never caught up.
 
 ## Left
 
 - A home that gets its messages late, but evenly so, stamps them late, and its reports look fresh. Its crowd stays. A witness's earlier stamp for the same message would show it.
 - Lateness under 1 s moves nobody.
 - A message behind a failed publish still waits 8 s, unless its sender sends another.
-- Resumed streams still read for order. Chatty seed 171 passes by chance, and 166 now fails in its way.
+- Resumed streams still read for order.

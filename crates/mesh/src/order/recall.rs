@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, MessageId, Refusal, Set, Topic};
+use base::{Instant, Map, Message, MessageId, Refusal, Set, Topic};
 
 use super::name::Sender;
 use crate::api::{Command, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
@@ -26,24 +26,6 @@ pub struct Recall {
     is_unsure: bool,
     /// For a user's page: the one that follows the second place, once that has been asked for.
     onward: Option<Option<Box<Page>>>,
-}
-
-/// The first of each sender among some messages.
-struct Firsts(Map<Sender, Key>);
-
-impl Firsts {
-    fn of<'a>(messages: impl IntoIterator<Item = &'a Message>) -> Self {
-        let mut firsts = Map::default();
-        for message in messages {
-            let first = firsts.entry(Sender::of(message)).or_insert(message.key);
-            *first = message.key.min(*first);
-        }
-        Self(firsts)
-    }
-
-    fn precede(&self, message: &Message) -> bool {
-        self.0.get(&Sender::of(message)).is_some_and(|first| *first < message.key)
-    }
 }
 
 impl Recall {
@@ -152,50 +134,53 @@ impl Recall {
             };
             messages.iter().take(limit.max(1)).take_while(fits).count()
         };
-        let shorten = |page: &mut Page, count: usize| {
+        let Some(found) = self.found else {
+            let count = fitting(&page.messages);
             if count < page.messages.len() {
                 page.messages.truncate(count);
                 page.cursors.truncate(count);
                 (page.newer, page.more) = (page.cursors[count - 1].clone(), true);
             }
-        };
-        let Some(found) = self.found else {
-            let count = fitting(&page.messages);
-            shorten(&mut page, count);
             return page;
         };
-        let (onward, mut passed) = (self.onward.flatten(), Passed::of(&found));
-        let (unread, passing) =
-            (onward.as_ref().map(|it| Firsts::of(&it.messages)), Firsts::of(&found));
-        let reach =
-            onward.as_ref().filter(|it| it.more).map(|it| it.messages.last().map(|it| it.key));
-        let is_next = |it: &Message| {
-            reach.is_none_or(|last| Some(it.key) <= last)
-                && !unread.as_ref().is_some_and(|unread| unread.precede(it))
+        let Ahead { mut place, mut span, .. } = *self.ahead;
+        let unread = match self.onward.flatten() {
+            Some(onward) => *onward,
+            None => Page { more: false, ..Page::empty(place.clone()) },
         };
-        let (mut found, mut rest): (Vec<_>, Vec<_>) = found.into_iter().partition(is_next);
-        if let Some(mut page) = onward.filter(|_| found.is_empty()) {
-            let before = page.messages.iter().take_while(|it| !passing.precede(it)).count();
-            let count = fitting(&page.messages[..before]).max(1);
-            shorten(&mut page, count);
-            let span = self.ahead.span + page.messages.len() as u64;
-            for cursor in page.cursors.iter_mut().chain([&mut page.newer]) {
-                *cursor = self.behind.with_ahead(cursor, passed.clone(), span);
+        (page.complete, page.expired) = (page.complete && unread.complete, unread.expired);
+        let is_within = |it: &&Message| {
+            !unread.more || unread.messages.last().is_some_and(|last| it.key <= last.key)
+        };
+        let mut due: Vec<_> = found.iter().filter(is_within).cloned().collect();
+        due.sort_by_key(|it| it.key);
+        let (mut due, mut all) = (due.into_iter().peekable(), Vec::new());
+        for (message, cursor) in unread.messages.into_iter().zip(unread.cursors) {
+            while let Some(passed) = due.next_if(|it| it.key <= message.key) {
+                all.push((passed, None));
             }
-            page.more = true;
-            return page;
+            all.push((message, Some(cursor)));
         }
-        let cursor = |passed| self.behind.with_ahead(&self.ahead.place, passed, self.ahead.span);
-        rest.extend(found.split_off(fitting(&found)));
-        page.newer = cursor(Passed::of(&rest));
-        found.sort_by_key(|it| it.key);
-        let after = |message| {
-            passed.remove(message);
-            cursor(passed.clone())
-        };
-        page.cursors = found.iter().map(after).collect();
-        page.older = Some(Cursor::at(self.behind.topic, cursor::previous(found[0].key)));
-        (page.messages, page.more) = (found, true);
+        all.extend(due.map(|it| (it, None)));
+        let (mut messages, places): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+        let (count, mut passed) = (fitting(&messages), Passed::of(&found));
+        let end = (count == messages.len()).then_some(unread.newer);
+        messages.truncate(count);
+        page.cursors.clear();
+        for (message, next) in messages.iter().zip(places) {
+            match next {
+                Some(next) => (place, span) = (next, span + 1),
+                None => passed.remove(message),
+            }
+            page.cursors.push(self.behind.with_ahead(&place, passed.clone(), span));
+        }
+        let given: Set<_> = messages.iter().map(|it| it.key).collect();
+        let rest = Passed::of(found.iter().filter(|it| !given.contains(&it.key)));
+        page.newer = self.behind.with_ahead(&end.unwrap_or(place), rest, span);
+        if let Some(first) = messages.first() {
+            page.older = Some(Cursor::at(self.behind.topic, cursor::previous(first.key)));
+        }
+        (page.messages, page.more) = (messages, true);
         page
     }
 }

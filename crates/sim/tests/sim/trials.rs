@@ -120,16 +120,7 @@ fn a_missing_order_is_caught() {
 /// Three seeds in four have small chapters.
 #[test]
 fn chatty_senders_keep_their_order_beside_wrong_clocks_and_overlapping_faults() {
-    (160..184).into_par_iter().filter(|it| *it != SLOW_POLLER).for_each(assert_clean_if_chatty);
-}
-
-/// One of its readers is within a lap that lists mostly what it has had, and is still paging when the trial ends.
-const SLOW_POLLER: u64 = 166;
-
-#[test]
-#[should_panic(expected = "it breaks [HoleInCursor]")]
-fn a_reader_of_small_pages_catches_up_with_chatty_senders() {
-    assert_clean_if_chatty(SLOW_POLLER);
+    (160..184).into_par_iter().for_each(assert_clean_if_chatty);
 }
 
 fn assert_clean_if_chatty(seed: u64) {
