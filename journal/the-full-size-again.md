@@ -41,7 +41,7 @@ The columns and limits are counted [as before](where-the-time-goes.md). Calm too
 - **Most deliveries that never came were owed to one of those,** whose own list of doubts had 77,244 lines. It sent 22,900 packets a second, against a median of 9,900. The streams that we looked at had said `interrupted`, and were still reading the two busiest topics when the lab gave up, 96 s after the load. So they look late and not lost, but we did not see them end.
   With the cut, the first 40 that the lab lists are all on another machine, which had 51% stolen and sent 23,700 packets a second.
 - **The busiest topic was held everywhere from its tenth second.** All 290 of its streams that the other machines' lists name said `interrupted` at 13 or 14 s, and two thirds of the second topic's did. The one that we read was live again at 26 s.
-  No honest request had failed in the ten seconds before. The sybils begin at 10 s, freeloaders' publishes are refused by the thousand, and those topics had chapters by the end. We did not trace which it was.
+  No honest request had failed in the ten seconds before. The sybils begin at 10 s, freeloaders' publishes are refused by the thousand, and those topics had chapters by the end. We did not trace which it was. [A later reading](the-root-keeps-time.md) found no chapters, and another main cause.
 - Two of 90,557 compared checkpoints disagreed 10 s after the heal, and 498 were not observed. No honest link was throttled.
 - The second load began with 3,492 subscriptions not live, since the first one's overload had not ended.
 - The tunnel's process took 72% and 94% of a core on the two machines that stayed overloaded. If it has one thread, eight cores with 320 nodes are a harder shape than 0.4.0's four with 160.

@@ -62,3 +62,4 @@ Giving one or the other took a page for each turn between them, and a trial's re
 - Lateness under 1 s moves nobody.
 - A message behind a failed publish still waits 8 s, unless its sender sends another.
 - Resumed streams still read for order.
+- Chatty seed 171 now passes, by chance. None of seeds 160 to 219 shows its slow reader of small pages, so that bug has no test.
