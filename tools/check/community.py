@@ -5,7 +5,6 @@
 
 import json
 import random
-import shutil
 import sys
 import tempfile
 import threading
@@ -19,6 +18,7 @@ from typing import Any
 from . import local, releases
 from .cases.stage import call, until
 from .community_rules import CHANNELS, MODERATORS, STOPS_WITHIN, CommunityRecord, Post, View, Wave, breaches
+from .ending import conclude
 from .network import Network
 from .people import Json, Person
 from .record import Node
@@ -273,11 +273,7 @@ def main(binary: str, seed: str = "1", old: str | None = None) -> int:
         faults = check(network)
     finally:
         network.stop()
-    if faults:
-        print(*faults, f"FAILED; see {out}", sep="\n")
-        return 1
-    shutil.rmtree(out)
-    return 0
+    return conclude(faults, out)
 
 
 if __name__ == "__main__":

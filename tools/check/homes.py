@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .cases.stage import call, fill, holes, until
-from .routers import PORT, Host, Internet
+from .routers import PORT, Host, Internet, Router
 
 STORE = "--store=1GB"
 INSIDE = "LEDGERPOST_OWN_NAMESPACES"
@@ -74,13 +74,19 @@ def a_store_finds_its_address_and_follows_it(net: Internet) -> None:
     a_visitor_links_to_all(net)
 
 
-def doctor_sees_a_closed_port_that_open_links_still_pass(net: Internet) -> None:
+def forwarded_store(net: Internet) -> tuple[Router, Host]:
+    """The third store is at home, behind a router that forwards its port."""
     add_server(net)
     router = net.router()
     home = net.host(net.site(router), STORE, f"--address={router.ip}:{PORT}")
     router.forward(home)
     home.start()
     all_ready(net)
+    return router, home
+
+
+def doctor_sees_a_closed_port_that_open_links_still_pass(net: Internet) -> None:
+    router, home = forwarded_store(net)
     a_visitor_links_to_all(net)
     says(home.doctor("address"), "ok:")
     router.forward_nothing()
@@ -115,12 +121,7 @@ def a_bootstrap_name_is_looked_up_again(net: Internet) -> None:
 
 
 def a_relay_in_the_home_of_one_of_three_stores_is_ready(net: Internet) -> None:
-    add_server(net)
-    router = net.router()
-    home = net.host(net.site(router), STORE, f"--address={router.ip}:{PORT}")
-    router.forward(home)
-    home.start()
-    all_ready(net)
+    router, _ = forwarded_store(net)
     laptop = net.host(net.site(router)).start()
     all_ready(net)
     serves(laptop, laptop)

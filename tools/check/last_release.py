@@ -17,6 +17,7 @@ from . import people, releases
 from .cases.listeners import Listener
 from .cases.stage import Stage, fill, launch, page, publish, until, walk
 from .cases.upgrade import add_user, keyed
+from .ending import conclude
 from .network import PATIENCE, Network
 from .people import Person, Receiver
 from .record import Node
@@ -155,14 +156,10 @@ def main(successor: Path, old: Path | None = None) -> int:
             held.callback(stage.close)
             for fault in upgrade(stage, successor, held):
                 faults[fault] += 1
-    finally:
-        for fault, count in faults.items():
-            print(f"{fault} ({count} times)")
-    if faults:
-        print(f"FAILED; see {out}")
-        return 1
-    shutil.rmtree(out)
-    return 0
+    except BaseException:
+        print(*faults, sep="\n")
+        raise
+    return conclude([f"{fault} ({count} times)" for fault, count in faults.items()], out)
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from .cases.listeners import Listener
 from .cases.stage import Stage, call, launch, log, until
+from .ending import conclude
 from .network import Network
 from .rolling import TOPICS, Users, losses, misses, roll
 
@@ -53,9 +54,12 @@ EDITS = [
 
 
 def build(source: Path, binary: Path) -> Path:
-    command = ["cargo", "build", "--package=ledgerpost", "--message-format=json-render-diagnostics", *sys.argv[1:]]
+    # As .ci/run builds it, so that nothing is compiled again.
+    targets = ["--workspace", "--bin=ledgerpost", "--test=layers"]
+    command = ["cargo", "build", *targets, "--message-format=json-render-diagnostics", *sys.argv[1:]]
     said = subprocess.check_output(command, cwd=source, env={"CARGO_TARGET_DIR": str(ROOT / "target"), **os.environ})
-    [built] = filter(None, (json.loads(line).get("executable") for line in said.splitlines()))
+    programs = filter(None, (json.loads(line).get("executable") for line in said.splitlines()))
+    [built] = {it for it in programs if Path(it).name == "ledgerpost"}
     shutil.copy(built, binary)
     return binary
 
@@ -121,11 +125,7 @@ def main() -> int:
         faults = list(there_and_back(stage, successor))
     finally:
         stage.close()
-    if faults:
-        print(*faults, f"FAILED; see {out}", sep="\n")
-        return 1
-    shutil.rmtree(out)
-    return 0
+    return conclude(faults, out)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ import hashlib
 import json
 import random
 import re
-import shutil
 import sys
 import tempfile
 import threading
@@ -18,6 +17,7 @@ from typing import Any
 
 from . import api, local
 from .cases.stage import call, until
+from .ending import conclude
 from .irc import Irc
 from .network import Network
 from .people import PATIENCE, Person
@@ -171,11 +171,7 @@ def main(binary: str, seed: str = "1") -> int:
         faults = check(network)
     finally:
         network.stop()
-    if faults:
-        print(*faults, f"FAILED; see {out}", sep="\n")
-        return 1
-    shutil.rmtree(out)
-    return 0
+    return conclude(faults, out)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@ With `--users N` in place of a seed, it times the starts of siblings that have s
 import json
 import random
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -24,6 +23,7 @@ from typing import Any
 
 from . import api
 from .cases.stage import call, until
+from .ending import conclude
 from .network import Network
 from .people import PATIENCE, Person, Receiver
 from .record import NO_ANSWER, Node
@@ -412,11 +412,7 @@ def main(binary: str, seed: str = "1", users: str = "") -> int:
             faults = list(check_starts(stage, int(users)) if users else check(stage))
         finally:
             network.stop()
-    if faults:
-        print(*faults, f"FAILED; see {out}", sep="\n")
-        return 1
-    shutil.rmtree(out)
-    return 0
+    return conclude(faults, out)
 
 
 if __name__ == "__main__":
