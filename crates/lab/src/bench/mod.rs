@@ -15,11 +15,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Endpoint;
+use serde::de::DeserializeOwned;
 
 use crate::cluster::{Cluster, Cores, Member, Setting, Shape, interruption};
 use checker::plan::{Gang, Plan};
 use checker::report::Report;
-use checker::workload::{AdversaryKind, Churn, Joining, Network, Workload};
+use checker::workload::{AdversaryKind, Churn, Joining, Network, Workload, load};
 use stages::Bench;
 
 /// The most processes that one group of sybils shares.
@@ -37,37 +38,62 @@ pub struct Options {
     pub adversary_cores: Option<Cores>,
 }
 
+impl Options {
+    /// Lays out a workload's network. Starts nothing.
+    pub(crate) fn cluster(
+        &self,
+        network: &Network,
+        adversaries: Vec<AdversaryKind>,
+        seed: u64,
+    ) -> Result<Cluster> {
+        let (nodes, stores) = (network.nodes as usize, network.stores as usize);
+        let shape = Shape { nodes, stores, adversaries, seed };
+        let settings = [Setting::of(network), self.settings.clone()].concat();
+        Cluster::open(&self.binary, &self.dir, &shape, &settings)
+    }
+
+    pub(crate) fn ensure_new_folder(&self) -> Result<()> {
+        let is_new = Shape::in_folder(&self.dir)?.is_none();
+        ensure!(is_new, "{} holds an earlier run; use a new folder", self.dir.display());
+        Ok(())
+    }
+}
+
+/// `None` for a workload file that lacks this table.
+pub(crate) fn load_with<T: DeserializeOwned>(table: &str, path: &Path) -> Result<Option<T>> {
+    load(path, |text| {
+        let all: toml::Table = text.parse()?;
+        anyhow::Ok(all.contains_key(table).then(|| all.try_into()).transpose()?)
+    })
+}
+
+pub(crate) async fn unless_interrupted<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
+    let interrupted = interruption()?;
+    tokio::select! {
+        outcome = run => outcome,
+        () = interrupted => bail!("interrupted"),
+    }
+}
+
 /// Blocks until the run is over or interrupted. Progress goes to standard error.
 pub fn run(workload: Workload, options: &Options) -> Result<Report> {
     ensure!(workload.churn == Churn::default(), "only `ledgerpost sim` plays [churn]");
     ensure!(workload.network.joining == Joining::Briefed, "only `ledgerpost sim` plays `joining`");
     let plan = Arc::new(Plan::new(workload)?);
-    let fresh = Shape::in_folder(&options.dir)?.is_none();
-    ensure!(fresh, "{} holds an earlier run; use a new folder", options.dir.display());
+    options.ensure_new_folder()?;
     let create = |path| {
         Record::create(path).with_context(|| format!("cannot write {}", Path::display(path)))
     };
     let record = options.record.as_deref().map(create).transpose()?;
 
-    let Network { nodes, stores, .. } = plan.workload.network;
     let adversaries = plan.gangs.iter().flat_map(|gang| vec![gang.kind; processes(gang)]).collect();
-    let seed = plan.workload.seed;
-    let shape = Shape { nodes: nodes as usize, stores: stores as usize, adversaries, seed };
-    let mut settings = Setting::of(&plan.workload.network);
-    settings.extend_from_slice(&options.settings);
-    let mut cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
+    let mut cluster = options.cluster(&plan.workload.network, adversaries, plan.workload.seed)?;
     cluster.adversary_cores = options.adversary_cores;
 
     let endpoints = endpoints(&plan, cluster.nodes());
     let bench = Bench::new(plan, cluster, endpoints)?;
-    let report =
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let interrupted = interruption()?;
-            tokio::select! {
-                report = bench.run() => report,
-                () = interrupted => bail!("interrupted"),
-            }
-        })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let report = runtime.block_on(unless_interrupted(bench.run()))?;
     record.map(|it| it.write(&bench)).transpose().context("cannot write the record")?;
     Ok(report)
 }

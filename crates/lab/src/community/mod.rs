@@ -7,12 +7,11 @@ mod user;
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use serde::Deserialize;
 
-use crate::bench::Options;
-use crate::cluster::{Cluster, Setting, Shape, interruption};
-use checker::workload::{Network, PayloadBytes, load, within};
+use crate::bench::{Options, load_with, unless_interrupted};
+use checker::workload::{Network, PayloadBytes, within};
 pub use report::{Listening, Report};
 pub use script::{Act, Inbox, Script};
 
@@ -44,10 +43,7 @@ pub struct Community {
 impl Workload {
     /// `None` for a file with no `[community]`.
     pub fn load(path: &Path) -> Result<Option<Self>> {
-        load(path, |text| {
-            let table: toml::Table = text.parse()?;
-            anyhow::Ok(table.contains_key("community").then(|| table.try_into()).transpose()?)
-        })
+        load_with("community", path)
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -69,17 +65,7 @@ impl Workload {
 /// Blocks until the run is over or interrupted. Progress goes to standard error.
 pub fn run(workload: &Workload, options: &Options) -> Result<Report> {
     workload.validate()?;
-    let fresh = Shape::in_folder(&options.dir)?.is_none();
-    ensure!(fresh, "{} holds an earlier run; use a new folder", options.dir.display());
-    let (nodes, stores) = (workload.network.nodes as usize, workload.network.stores as usize);
-    let shape = Shape { nodes, stores, adversaries: Vec::new(), seed: workload.seed };
-    let settings = [Setting::of(&workload.network), options.settings.clone()].concat();
-    let cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let interrupted = interruption()?;
-        tokio::select! {
-            report = stages::run(workload, cluster) => report,
-            () = interrupted => bail!("interrupted"),
-        }
-    })
+    options.ensure_new_folder()?;
+    let cluster = options.cluster(&workload.network, Vec::new(), workload.seed)?;
+    tokio::runtime::Runtime::new()?.block_on(unless_interrupted(stages::run(workload, cluster)))
 }

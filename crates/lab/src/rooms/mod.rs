@@ -9,12 +9,12 @@ mod user;
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
-use checker::workload::{Network, load, within};
+use anyhow::{Result, ensure};
+use checker::workload::{Network, within};
 use serde::Deserialize;
 
-use crate::bench::Options;
-use crate::cluster::{Cluster, Setting, Shape, interruption};
+use crate::bench::{Options, load_with, unless_interrupted};
+use crate::cluster::Shape;
 pub use report::Report;
 
 /// A workload file that has a `[rooms]` table in place of `[traffic]`.
@@ -62,10 +62,7 @@ pub enum Following {
 impl Workload {
     /// `None` for a file with no `[rooms]`.
     pub fn load(path: &Path) -> Result<Option<Self>> {
-        load(path, |text| {
-            let table: toml::Table = text.parse()?;
-            anyhow::Ok(table.contains_key("rooms").then(|| table.try_into()).transpose()?)
-        })
+        load_with("rooms", path)
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -94,16 +91,8 @@ pub fn run(workload: &Workload, following: Following, options: &Options) -> Resu
     workload.validate()?;
     let is_usable = Shape::in_folder(&options.dir)?.is_none() || stages::has_cast(&options.dir);
     ensure!(is_usable, "{} holds another kind of run; use a new folder", options.dir.display());
-    let (nodes, stores) = (workload.network.nodes as usize, workload.network.stores as usize);
-    let shape = Shape { nodes, stores, adversaries: Vec::new(), seed: workload.seed };
-    let settings = [Setting::of(&workload.network), options.settings.clone()].concat();
-    let cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let interrupted = interruption()?;
-        let run = tokio::task::LocalSet::new();
-        tokio::select! {
-            report = run.run_until(stages::run(workload, following, cluster)) => report,
-            () = interrupted => bail!("interrupted"),
-        }
-    })
+    let cluster = options.cluster(&workload.network, Vec::new(), workload.seed)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let run = unless_interrupted(stages::run(workload, following, cluster));
+    runtime.block_on(async { tokio::task::LocalSet::new().run_until(run).await })
 }
