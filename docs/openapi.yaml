@@ -618,6 +618,7 @@ paths:
                 after: { $ref: "#/components/schemas/AccountId" }
                 text: { type: string, description: "Part of a name, or the start of an id." }
                 waiting: { type: boolean, description: "Only those who await approval." }
+                moderators: { type: boolean, description: "Only owners and moderators." }
                 limit: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
       responses:
         "200":

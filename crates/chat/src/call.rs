@@ -154,6 +154,10 @@ pub enum Call {
         #[arg(long)]
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         waiting: bool,
+        /// Only owners and moderators.
+        #[arg(long)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        moderators: bool,
         /// 1 to 1000 [default: 1000]
         #[arg(long)]
         #[serde(skip_serializing_if = "Option::is_none")]

@@ -68,4 +68,4 @@ pub use front::{Caller, Chat};
 pub use host::{Host, Task};
 pub use names::{find, handle};
 pub use reply::{Answer, Json};
-pub use words::lines;
+pub use words::{Labels, lines};

@@ -1,10 +1,12 @@
 //! Answers as lines for people, on the command line and in IRC. Others' text in them is not escaped.
 
+use std::cell::Cell;
 use std::fmt;
 
 use client::notifications::{Subscription, Subscriptions};
+use rooms::record::Role;
 use rooms::text::excerpt;
-use rooms::{ChannelId, Kind, RecordId};
+use rooms::{AccountId, ChannelId, Kind, RecordId, RoomId};
 use serde::Serialize;
 use serde_json::{Value, from_value, json};
 
@@ -16,23 +18,67 @@ use crate::call::Call;
 use crate::lines::{Aside, Origin, STORED_NOTICE, Said};
 use crate::names::handle;
 
-/// The `answer` to `call`.
-pub fn lines(call: &Call, answer: Value) -> Vec<String> {
-    try_lines(call, answer.clone()).unwrap_or_else(|_| vec![answer.to_string()])
+/// What only `me` says of communities: their channels' names, and which owner is a founder's key.
+#[derive(Default)]
+pub struct Labels {
+    communities: Vec<(RoomId, Community)>,
+    is_lacking: Cell<bool>,
 }
 
-fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> {
+impl Labels {
+    /// What `write` makes with these. `me` is awaited only if one is lacking, and without it ids stand in.
+    pub async fn apply(
+        &mut self,
+        me: impl Future<Output = Option<Me>>,
+        write: impl Fn(&Self) -> Vec<String>,
+    ) -> Vec<String> {
+        self.is_lacking.set(false);
+        let lines = write(self);
+        if !self.is_lacking.get() {
+            return lines;
+        }
+        let Some(Me { rooms, .. }) = me.await else { return lines };
+        self.communities =
+            rooms.into_iter().filter_map(|it| Some((it.id, it.community?))).collect();
+        write(self)
+    }
+
+    fn channel(&self, room: RoomId, id: ChannelId) -> String {
+        let community = self.communities.iter().find(|it| it.0 == room);
+        let channel = community.and_then(|it| it.1.channels.iter().find(|it| it.id == id));
+        self.is_lacking.update(|was| was || channel.is_none());
+        channel.map_or_else(|| id.to_string(), |it| it.name.clone())
+    }
+
+    fn is_founder(&self, owner: AccountId) -> bool {
+        let is_known = self.communities.iter().any(|it| it.1.founder == owner);
+        self.is_lacking.update(|was| was || !is_known);
+        is_known
+    }
+}
+
+/// The `answer` to `call`.
+pub async fn lines(
+    call: &Call,
+    answer: Value,
+    me: impl Future<Output = Option<Me>>,
+) -> Vec<String> {
+    let write = |labels: &Labels| {
+        try_lines(call, answer.clone(), labels).unwrap_or_else(|_| vec![answer.to_string()])
+    };
+    Labels::default().apply(me, write).await
+}
+
+fn try_lines(call: &Call, mut answer: Value, labels: &Labels) -> serde_json::Result<Vec<String>> {
     let field = match call {
         Call::Me {} => return Ok(me(from_value(answer)?)),
-        Call::Members { .. } => return Ok(members(from_value(answer)?)),
-        Call::Messages(_) => return Ok(page(from_value(answer)?)),
-        Call::Search(_) => return Ok(found(from_value(answer)?)),
+        Call::Members { .. } => return Ok(members(from_value(answer)?, labels)),
+        Call::Messages(_) => return Ok(page(from_value(answer)?, labels)),
+        Call::Search(_) => return Ok(found(from_value(answer)?, labels)),
         Call::Updates { .. } => {
             let updates: Updates = from_value(answer)?;
-            return Ok(updates
-                .lines()
-                .chain([format!("Later ones: --after {}", updates.cursor)])
-                .collect());
+            let later = format!("Later ones: --after {}", updates.cursor);
+            return Ok(updates.lines(labels).chain([later]).collect());
         }
         Call::Devices {} => {
             return Ok(from_value::<Vec<Device>>(answer["devices"].take())?
@@ -44,7 +90,7 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
             let Subscriptions { subscriptions } = from_value(answer)?;
             return Ok(subscriptions.into_iter().map(subscription).collect());
         }
-        Call::Reports { .. } => return Ok(reports(from_value(answer)?)),
+        Call::Reports { .. } => return Ok(reports(from_value(answer)?, labels)),
         Call::CreateCommunity { .. } => {
             let advice = "Its founder's key is shown only now. Keep it off your devices:";
             let [room, key] = ["room", "founder_key"].map(|it| from_value(answer[it].take()));
@@ -112,9 +158,10 @@ fn those(notes: &[(bool, &str)]) -> String {
     notes.iter().filter(|it| it.0).map(|it| it.1).collect()
 }
 
-fn reports(Reports { reports }: Reports) -> Vec<String> {
+fn reports(Reports { reports }: Reports, labels: &Labels) -> Vec<String> {
     let none = reports.is_empty().then(|| "Nothing is reported.".into());
-    let line = |Reported { message, by }| format!("{message}  (reports: {})", by.len());
+    let line =
+        |Reported { message, by }| format!("{}  (reports: {})", message.line(labels), by.len());
     reports.into_iter().map(line).chain(none).collect()
 }
 
@@ -127,23 +174,35 @@ fn counts(Unread { unread, mentions, .. }: Unread) -> String {
     }
 }
 
-fn page(Page { messages, older, newer }: Page) -> Vec<String> {
+fn page(Page { messages, older, newer }: Page, labels: &Labels) -> Vec<String> {
     let older = older.map(|it| format!("Earlier ones: --before {it}"));
     let newer = newer.map(|it| format!("Later ones: --after {it}"));
-    older.into_iter().chain(messages.iter().map(Message::to_string)).chain(newer).collect()
+    older.into_iter().chain(messages.iter().map(|it| it.line(labels))).chain(newer).collect()
 }
 
-fn found(Found { messages, older, complete }: Found) -> Vec<String> {
+fn found(Found { messages, older, complete }: Found, labels: &Labels) -> Vec<String> {
     let none = messages.is_empty().then(|| "Nothing was found.".into());
     let older = older.map(|it| format!("Earlier ones: --before {it}"));
     let doubt = (!complete).then(|| "The node is behind in some of these rooms.".into());
-    messages.iter().map(Message::line_with_room).chain(none).chain(older).chain(doubt).collect()
+    messages
+        .iter()
+        .map(|it| it.line_with_room(labels))
+        .chain(none)
+        .chain(older)
+        .chain(doubt)
+        .collect()
 }
 
-fn members(Members { members, links, next }: Members) -> Vec<String> {
+fn members(Members { members, links, next }: Members, labels: &Labels) -> Vec<String> {
     let people = members.iter().map(|it| {
         let role = it.role.as_ref().map_or("banned".into(), word);
-        let name = it.name.as_deref().unwrap_or("(has not joined)");
+        let name = match &it.name {
+            Some(name) => name,
+            None if it.role == Some(Role::Owner) && labels.is_founder(it.account) => {
+                "(the founder's key)"
+            }
+            None => "(has not joined)",
+        };
         let notes =
             [(it.waiting, "  (awaits approval)"), (it.timed_out_until.is_some(), "  (timed out)")];
         format!("{}  {role:9}  {name}{}", it.account, those(&notes))
@@ -174,8 +233,8 @@ pub(super) fn word(value: &impl Serialize) -> String {
 }
 
 impl Updates {
-    pub fn lines(&self) -> impl Iterator<Item = String> {
-        let messages = self.messages.iter().chain(&self.edited).map(Message::line_with_room);
+    pub fn lines(&self, labels: &Labels) -> impl Iterator<Item = String> {
+        let messages = self.messages.iter().chain(&self.edited).map(|it| it.line_with_room(labels));
         let reactions = self.reactions.iter().map(|it| {
             let (sender, verb) =
                 (handle(&it.name, &it.account), if it.on { "reacted" } else { "took back" });
@@ -233,8 +292,19 @@ impl Message {
         [&notes, &quote, &file.unwrap_or_default(), text].concat()
     }
 
-    fn line_with_room(&self) -> String {
-        format!("{:?}  {self}", self.room)
+    fn line(&self, labels: &Labels) -> String {
+        let sender = handle(&self.name, &self.account);
+        let channel = match self.channel.is_general() {
+            true => String::new(),
+            false => format!("#{}  ", labels.channel(self.room, self.channel)),
+        };
+        let line =
+            format!("{:.19}Z  {}  {channel}{sender}  {}", self.sent_at, self.id, self.plain());
+        self.reactions.iter().fold(line, |line, it| format!("{line}  [{} {}]", it.emoji, it.count))
+    }
+
+    fn line_with_room(&self, labels: &Labels) -> String {
+        format!("{:?}  {}", self.room, self.line(labels))
     }
 }
 
@@ -248,16 +318,6 @@ impl Aside {
         let Reacted { room, message, account, name, emoji, on, .. } = reacted;
         let said = Said { text: format!("/me reacted {emoji} to {message}"), ..Said::default() };
         on.then_some(Self { room, channel, of: Origin::Reaction(id), account, name, said })
-    }
-}
-
-impl fmt::Display for Message {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let sender = handle(&self.name, &self.account);
-        let channel = (!self.channel.is_general()).then(|| format!("#{}  ", self.channel));
-        let channel = channel.unwrap_or_default();
-        write!(f, "{:.19}Z  {}  {channel}{sender}  {}", self.sent_at, self.id, self.plain())?;
-        self.reactions.iter().try_for_each(|it| write!(f, "  [{} {}]", it.emoji, it.count))
     }
 }
 

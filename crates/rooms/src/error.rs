@@ -12,7 +12,7 @@ pub enum Error<E> {
     NoAccount,
     #[error("that account is on this node already")]
     AccountExists,
-    #[error("you are not in that room; join it by a link or an invitation")]
+    #[error("you are not in that room; unless you are banned, a link or an invitation admits you")]
     NotMember,
     #[error("there is no such room, or none of its members has been online for a whole retention")]
     NoRoom,

@@ -230,10 +230,14 @@ class Rooms:
         after: str | None = None,
         text: str | None = None,
         waiting: bool = False,
+        moderators: bool = False,
         limit: int | None = None,
     ) -> Members:
-        """`text` is part of a name, or the start of an id. `waiting` gives only those who await approval."""
-        filters = {"text": text, "waiting": waiting or None, "limit": limit}
+        """`text` is part of a name, or the start of an id. `waiting` gives only those who await approval.
+
+        `moderators` gives only those and the owners.
+        """
+        filters = {"text": text, "waiting": waiting or None, "moderators": moderators or None, "limit": limit}
         return self._calls.ask(Members, "members", Effect.NONE, room=room, after=after, **filters)
 
     def describe(

@@ -240,7 +240,7 @@ export interface Calls extends CommunityCalls {
   search: [Search, Found];
   updates: [{ after?: number; resume?: number; wait?: boolean }, Updates];
   members: [
-    In<{ after?: string; text?: string; waiting?: boolean; limit?: number }>,
+    In<{ after?: string; text?: string; waiting?: boolean; moderators?: boolean; limit?: number }>,
     { members: Person[]; links: number; next: string | null },
   ];
   describe: [In<{ name?: string; description?: string; open?: boolean }>, None];

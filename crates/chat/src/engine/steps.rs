@@ -151,9 +151,11 @@ impl Engine {
                     .updates(&mut self.model, counts, asker, start, live)
                     .map(Step::Updates);
             }
-            Call::Members { room, after, text, waiting, limit } => {
+            Call::Members { room, after, text, waiting, moderators, limit } => {
                 let (room, is_search) = (view.find_room(&room)?, waiting || text.is_some());
-                let list = |view: View, _: &mut _| view.members(room, after, text, waiting, limit);
+                let list = |view: View, _: &mut _| {
+                    view.members(room, after, text, waiting, moderators, limit)
+                };
                 return answer(match is_search {
                     true => self.timed(asker, list)?,
                     false => json!(list(view, &mut self.unread.counts)?),

@@ -105,6 +105,7 @@ impl View<'_> {
         after: Option<String>,
         text: Option<String>,
         only_waiting: bool,
+        only_moderators: bool,
         limit: Option<usize>,
     ) -> Result<Members, Failure> {
         let limit = Some(limit.unwrap_or(MAX_PEOPLE)).filter(|it| (1..=MAX_PEOPLE).contains(it));
@@ -142,7 +143,11 @@ impl View<'_> {
                 && text.as_ref().is_none_or(|it| has_text(account, it))
                 && (!only_waiting || room.awaits_approval(*account) && !room.is_banned(*account))
         };
-        let mut all = room.people_from(least).filter(is_wanted).filter_map(person);
+        let accounts: Box<dyn Iterator<Item = _>> = match only_moderators {
+            true => Box::new(room.moderators()),
+            false => Box::new(room.people_from(least)),
+        };
+        let mut all = accounts.filter(is_wanted).filter_map(person);
         let members: Vec<_> = all.by_ref().take(limit).collect();
         let next = all.next().and(members.last()).map(|last| last.account);
         Ok(Members { members, links: room.links().count(), next })

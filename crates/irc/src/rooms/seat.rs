@@ -98,6 +98,7 @@ pub async fn list(
             after,
             text: None,
             waiting: false,
+            moderators: false,
             limit: None,
         };
         let part: Members = caller.ask(call).await?;

@@ -49,7 +49,10 @@ impl Task {
             Some(Ok(Words { call })) if drops_channel(&call) => {
                 Err(invalid("that names a channel; give it as --channel NAME too"))
             }
-            Some(Ok(Words { call })) => self.call(call.clone()).await.map(|it| lines(&call, it)),
+            Some(Ok(Words { call })) => match self.call(call.clone()).await {
+                Ok(it) => Ok(lines(&call, it, async { self.ask(Call::Me {}).await.ok() }).await),
+                Err(refusal) => Err(refusal),
+            },
             Some(Err(help)) => Ok(help.to_string().lines().map(Into::into).collect()),
             None => Err(invalid("a quotation mark is not closed")),
         };

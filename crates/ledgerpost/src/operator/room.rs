@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chat::answer::Updates;
-use chat::{Call, lines};
+use chat::{Call, Labels, lines};
 use client::Endpoint;
 
 use super::print::{self, Format, safe, say};
@@ -74,7 +74,8 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             "no former user of that name had an account; a present one can `export` theirs"
         );
     }
-    Ok(lines(&call, answer).iter().try_for_each(|line| say!("{}", safe(line)))?)
+    let me = async { target.endpoint().ok()?.chat(&Call::Me {}).await.ok() };
+    Ok(lines(&call, answer, me).await.iter().try_for_each(|line| say!("{}", safe(line)))?)
 }
 
 /// A line for each message, oldest first.
@@ -130,7 +131,7 @@ fn progress(size: u64) -> impl Fn(usize) {
 }
 
 async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
-    let (mut after, mut is_held_up) = (None, false);
+    let (mut after, mut is_held_up, mut labels) = (None, false, Labels::default());
     loop {
         match endpoint.chat::<Updates>(&Call::Updates { after, resume: None, wait: true }).await {
             Ok(updates) => {
@@ -140,7 +141,15 @@ async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
                 match format.json {
                     true if updates.is_empty() => {}
                     true => print::json(&updates)?,
-                    false => updates.lines().try_for_each(|line| say!("{}", safe(&line)))?,
+                    false => {
+                        // A channel may have been renamed.
+                        if updates.me {
+                            labels = Labels::default();
+                        }
+                        let me = async { endpoint.chat(&Call::Me {}).await.ok() };
+                        let lines = labels.apply(me, |it| updates.lines(it).collect()).await;
+                        lines.iter().try_for_each(|line| say!("{}", safe(line)))?;
+                    }
                 }
             }
             Err(error) if error.is_temporary() && after.is_some() => {

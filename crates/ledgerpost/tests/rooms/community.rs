@@ -43,6 +43,9 @@ async fn one_link_signs_a_newcomer_up_and_in_and_she_can_keep_the_history() {
     let lines: Value =
         export.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()).collect();
     assert!(each(&lines, "text") == texts);
+    assert!(run(&bob, &["messages", room, "--limit", "1"]).await.contains("  #seeds  Bob"));
+    let moderators = run(&bob, &["members", room, "--moderators"]).await;
+    assert!(moderators.contains("(the founder's key)") && !moderators.contains("Bob"));
 
     let founder = Person::new(&ada.node, "founder").await;
     founder.call("import", json!({ "account": key })).await;

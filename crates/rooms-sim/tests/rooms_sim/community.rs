@@ -185,6 +185,8 @@ fn one_action_stops_a_wave_and_folds_all_of_it_and_one_more_bans_its_senders() {
         town.sleep(SOON).await;
         let found = garden.call(ada, "members", json!({ "text": "AM4" })).await;
         assert_eq!(each(&found["members"], "name"), ["spam4"]);
+        let above = garden.call(bob, "members", json!({ "moderators": true })).await;
+        assert_eq!(each(&above["members"], "role"), ["owner", "owner"], "Ada and the founder");
         garden.call(ada, "approve", json!({ "who": each(&found["members"], "account") })).await;
         let waiting = each(
             &garden.call(ada, "members", json!({ "waiting": true })).await["members"],

@@ -178,6 +178,11 @@ impl Room {
         std::iter::successors(first(Included(least)), move |it| first(Excluded(*it)))
     }
 
+    /// With the owners, in the order of their ids.
+    pub fn moderators(&self) -> impl Iterator<Item = AccountId> {
+        self.roster.holders().filter(|it| it.1 >= Role::Moderator).map(|it| it.0)
+    }
+
     pub fn member(&self, account: AccountId) -> Option<Member> {
         let person = self.roster.person(account);
         let presence = self.presences(account).map(|it| it.1).find(|it| self.hears(&it.node));
