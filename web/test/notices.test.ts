@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Channel } from "../src/chat/channel.ts";
+import { Topic } from "../src/chat/topic.ts";
 import type { Saved } from "../src/chat/saved.ts";
 import type { Client } from "../src/client/index.ts";
 import type { Link } from "../src/client/link.ts";
@@ -50,8 +50,8 @@ test("the chat page still tells of expiry once the message before it has been le
     unseen: () => ({ messages: [], from: "" }),
     setUnseen: () => undefined,
   } as unknown as Saved;
-  const channel = new Channel(client as unknown as Client, saved, "topic", () => undefined);
+  const topic = new Topic(client as unknown as Client, saved, "topic", () => undefined);
   await setImmediate();
-  assert.equal(channel.messages.length, 200);
-  assert(channel.gaps.has(null));
+  assert.equal(topic.messages.length, 200);
+  assert(topic.gaps.has(null));
 });

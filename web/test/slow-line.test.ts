@@ -1,4 +1,4 @@
-// A channel's history on a line that is too slow for a whole page.
+// A topic's history on a line that is too slow for a whole page.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -18,12 +18,12 @@ test("a page that cannot arrive in time is asked for in smaller parts", async (t
       ? Promise.reject(disconnected())
       : Promise.resolve({ messages: [], older: "more" });
   };
-  // An ended channel does not retry by itself.
-  const reader = { topic: "a", signal: AbortSignal.abort(), hasStream: true, add: () => true };
-  const channel = new History({ history } as unknown as Client, reader, () => undefined);
+  // An ended topic does not retry by itself.
+  const reader = { name: "a", signal: AbortSignal.abort(), hasStream: true, add: () => true };
+  const topic = new History({ history } as unknown as Client, reader, () => undefined);
   for (let read = 0; read < 9; read++) {
     if (read === 4) messageMs = 1;
-    await channel.loadOlder();
+    await topic.loadOlder();
   }
   assert.deepEqual(limits, [50, 13, 4, 4, 4, 8, 16, 32, 50]);
 });

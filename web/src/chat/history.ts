@@ -1,4 +1,4 @@
-// Reads a channel's history, from the newest page back.
+// Reads a topic's history, from the newest page back.
 //
 // While whole pages cannot be had, partial ones stand in. Their cursors are kept apart, and the same
 // stretch is read again from the last whole page until it is whole too.
@@ -10,9 +10,9 @@ import { pause } from "../client/link.ts";
 
 const PAGE = 50;
 
-/** What `History` needs of its channel. */
+/** What `History` needs of its topic. */
 interface Reader {
-  readonly topic: string;
+  readonly name: string;
   readonly signal: AbortSignal;
   /** A page that is read before the stream starts could leave a gap between the two. */
   readonly hasStream: boolean;
@@ -91,7 +91,7 @@ export class History {
     const { client, reader } = this;
     const [limit, asked] = [Math.min(query.limit ?? PAGE, this.most), performance.now()];
     const page = await client
-      .history(reader.topic, { patienceMs: 0, ...query, limit })
+      .history(reader.name, { patienceMs: 0, ...query, limit })
       .finally(() => {
         const share = (performance.now() - asked) / ANSWER_TIMEOUT_MS;
         if (share > 0.9) this.most = Math.ceil(limit / 4);

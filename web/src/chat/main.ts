@@ -19,8 +19,8 @@ import { RoomPane } from "../rooms/pane.ts";
 import { showProfile } from "../rooms/profile.ts";
 import { showAddRoom } from "../rooms/settings.ts";
 import { signUp } from "../rooms/sign-up.ts";
-import type { Channel } from "./channel.ts";
-import { Channels } from "./channels.ts";
+import type { Topic } from "./topic.ts";
+import { Topics } from "./topics.ts";
 import { home, showHome } from "./home.ts";
 import { avatar, unsentBadge } from "./rows.ts";
 import { mergeEntry, Saved } from "./saved.ts";
@@ -53,8 +53,8 @@ const [client, endpoint] = await signIn(hint, async (home) => {
   return [await Client.connect(endpoint, { onLink }), endpoint] as const;
 });
 const saved = new Saved(new Vault(endpoint.token, mergeEntry), client.identity.user);
-const channels = new Channels(client, saved, changed);
-const topicPane = new TopicPane(client.identity, channels, saved, changed);
+const topics = new Topics(client, saved, changed);
+const topicPane = new TopicPane(client.identity, topics, saved, changed);
 const account = new Account(endpoint, saved, () => {
   changed();
   // A hidden tab gets no frames, and only its title shows.
@@ -71,7 +71,7 @@ const joiner = h("input", {
   autocapitalize: "none",
   oninput: () => joiner.setCustomValidity(""),
 });
-const topics = h(
+const rawTopics = h(
   "details",
   {},
   h("summary", {}, "Raw topics"),
@@ -91,7 +91,7 @@ const page = h(
     "nav",
     { id: "channels", "aria-label": "Channels" },
     h("div", "bar", brand("Ledgerpost")),
-    h("div", "places", rooms, topics),
+    h("div", "places", rooms, rawTopics),
     h(
       "footer",
       {},
@@ -113,11 +113,11 @@ addEventListener("pagehide", () => {
 });
 addEventListener("storage", ({ key, newValue }) => {
   if (key !== CLOSED || !newValue) return;
-  channels.all.forEach(({ sender }) => sender.takeOver());
+  topics.all.forEach(({ sender }) => sender.takeOver());
   account.takeOver();
   changed();
 });
-if (topicLink && !channels.join(topicLink)) account.open();
+if (topicLink && !topics.join(topicLink)) account.open();
 draw();
 onSightChange(changed);
 onNotificationClick((link) => void openMessage(link));
@@ -136,7 +136,7 @@ function showAccount(): void {
 }
 
 function hasUnsent(): boolean {
-  return account.hasUnsent || channels.all.some(({ unsent }) => unsent.length > 0);
+  return account.hasUnsent || topics.all.some(({ unsent }) => unsent.length > 0);
 }
 
 /** Redraws once a frame, however many messages arrive. */
@@ -147,7 +147,7 @@ function changed(): void {
 
 function draw(): void {
   drawPending = false;
-  const [{ current: room, timeline, me }, topic] = [account, channels.current];
+  const [{ current: room, timeline, me }, topic] = [account, topics.current];
   const pane = room ? roomPane.element : topic ? topicPane.element : home;
   if (!pane.isConnected) {
     page.lastChild?.replaceWith(pane);
@@ -155,7 +155,7 @@ function draw(): void {
     topicPane.hide();
     if (!room && !document.querySelector("dialog[open]")) pane.querySelector("textarea")?.focus();
   }
-  const menu = menuButton(channels.all.filter((it) => room || it !== topic));
+  const menu = menuButton(topics.all.filter((it) => room || it !== topic));
   if (room && timeline) roomPane.show(room, timeline, menu);
   else if (topic) topicPane.show(topic, menu, trouble);
   else showHome(account, menu, trouble);
@@ -168,8 +168,8 @@ function draw(): void {
     h("strong", {}, h("bdi", {}, called)),
     called !== user && topic && h("small", "muted", `${user} in topics`),
   );
-  if (channels.all.length > list.childElementCount) topics.open = true;
-  render(list, channels.all.map(entry));
+  if (topics.all.length > list.childElementCount) rawTopics.open = true;
+  render(list, topics.all.map(entry));
   render(
     rooms,
     roomList(account, () => showMenu(false)),
@@ -183,8 +183,8 @@ function drawTitle(): void {
   document.title = forMe > 0 ? `(${brief(forMe)}) ${TITLE}` : TITLE;
 }
 
-/** It counts the unread messages of the channels that are `elsewhere`. */
-function menuButton(elsewhere: Channel[]): Element {
+/** It counts the unread messages of the topics that are `elsewhere`. */
+function menuButton(elsewhere: Topic[]): Element {
   const expanded = String(page.classList.contains("menu-open"));
   const hasNews = unreadRooms(account).length > 0 || !!account.me?.invitations.length;
   const label = [
@@ -199,25 +199,25 @@ function menuButton(elsewhere: Channel[]): Element {
   });
 }
 
-function badge(some: Channel[]): Child {
-  const unread = some.reduce((sum, channel) => sum + channel.unread.size, 0);
-  const text = brief(unread) + (some.some((channel) => channel.unread.hasMore) ? "+" : "");
+function badge(some: Topic[]): Child {
+  const unread = some.reduce((sum, topic) => sum + topic.unread.size, 0);
+  const text = brief(unread) + (some.some((topic) => topic.unread.hasMore) ? "+" : "");
   return unread > 0 && h("span", { class: "badge", "aria-label": `${text} unread` }, text);
 }
 
-function entry(channel: Channel): Element {
-  const { topic, sender } = channel;
-  const label = [topicName(channel), sender.hasProblem && unsentBadge(), badge([channel])];
+function entry(topic: Topic): Element {
+  const { name, sender } = topic;
+  const label = [topicName(topic), sender.hasProblem && unsentBadge(), badge([topic])];
   const open = () => {
     account.open();
-    channels.open(channel);
+    topics.open(topic);
     showMenu(false);
   };
-  const attributes = { "aria-current": String(channel === channels.current && !account.current) };
-  return h("li", { "data-key": topic }, button(label, open, attributes));
+  const attributes = { "aria-current": String(topic === topics.current && !account.current) };
+  return h("li", { "data-key": name }, button(label, open, attributes));
 }
 
-/** On a narrow screen, the list of channels covers the messages. */
+/** On a narrow screen, the list of rooms and topics covers the messages. */
 function showMenu(open: boolean): void {
   page.classList.toggle("menu-open", open);
   page.querySelector(".menu")?.setAttribute("aria-expanded", String(open));
@@ -226,7 +226,7 @@ function showMenu(open: boolean): void {
 }
 
 function join(): void {
-  joiner.setCustomValidity(channels.join(joiner.value) ?? "");
+  joiner.setCustomValidity(topics.join(joiner.value) ?? "");
   if (!joiner.reportValidity()) return;
   joiner.value = "";
   account.open();
@@ -249,7 +249,7 @@ function shortcut(event: KeyboardEvent): void {
     step(event.key === "ArrowUp" ? -1 : 1);
   } else if ((event.ctrlKey || event.metaKey) && event.key === "k") {
     showMenu(true);
-    topics.open = true;
+    rawTopics.open = true;
     joiner.focus();
   } else if (event.key === "Escape" && !event.isComposing) {
     // One who closes the menu has not asked to skip what it covered.

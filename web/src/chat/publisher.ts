@@ -1,4 +1,4 @@
-// Sends a channel's messages, whose stamps it saves so that another tab can go on with them.
+// Sends a topic's messages, whose stamps it saves so that another tab can go on with them.
 
 import type { Client, Receipt } from "../client/index.ts";
 import type { Saved } from "./saved.ts";

@@ -1,10 +1,10 @@
-// A channel's messages as elements.
+// A topic's messages as elements.
 
 import { causeOf } from "../client/error.ts";
 import type { Hello, Message } from "../client/index.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { bytes, nodeId, sentence, shortId, timeOfDay } from "../page/format.ts";
-import type { Channel } from "./channel.ts";
+import type { Topic } from "./topic.ts";
 import type { Outgoing, Sender } from "./sender.ts";
 import { textOf } from "./text.ts";
 
@@ -18,7 +18,7 @@ export const dateAndTime = new Intl.DateTimeFormat(undefined, {
   dateStyle: "medium",
   timeStyle: "short",
 });
-/** Rows are built once for each form that they take, since a busy channel is redrawn often. */
+/** Rows are built once for each form that they take, since a busy topic is redrawn often. */
 const built = new WeakMap<Message, { form: string; row: Element }>();
 
 /** The first node seen under each short id. */
@@ -28,8 +28,8 @@ interface Said extends Pick<Message, "sender" | "origin" | "verified"> {
   time: Date;
 }
 
-export function rows(channel: Channel, me: Hello): Child[] {
-  const { echoes } = channel;
+export function rows(topic: Topic, me: Hello): Child[] {
+  const { echoes } = topic;
   const hidden = new Set(echoes.values());
   let last: Said | undefined;
   let newest = new Date(0);
@@ -52,14 +52,14 @@ export function rows(channel: Channel, me: Hello): Child[] {
     return [null, sameAuthor && Math.abs(+said.time - +before.time) < RUN_MS, isLate] as const;
   };
 
-  const { edge, hasOlder } = channel.history;
-  const stored = channel.messages.map((message, index) => {
+  const { edge, hasOlder } = topic.history;
+  const stored = topic.messages.map((message, index) => {
     const unread = hasOlder && index > 0 && message.id === edge?.id && unreadStretch();
-    const expired = channel.gaps.has(message.id) && gap(message.id);
+    const expired = topic.gaps.has(message.id) && gap(message.id);
     if (hidden.has(message)) return [unread, expired];
     const said = { ...message, time: new Date(message.sent_at) };
     const [rule, continues, isLate] = follow(said);
-    const copies = channel.receipts.get(message)?.copies;
+    const copies = topic.receipts.get(message)?.copies;
     const form = `${message.id} ${continues} ${isLate} ${copies?.length}`;
     if (built.get(message)?.form !== form) {
       const content = [body(message), copies && storedOn(copies)];
@@ -76,13 +76,13 @@ export function rows(channel: Channel, me: Hello): Child[] {
     return [unread, rule, built.get(message)?.row, expired];
   });
 
-  const unconfirmed = channel.unsent.map((outgoing) => {
+  const unconfirmed = topic.unsent.map((outgoing) => {
     const said = { sender: me.user, origin: me.node, verified: true, time: new Date() };
     const head = !follow(said)[1] && heading(said, me);
-    return unsentRow(channel.sender, outgoing, { head, hasEcho: echoes.has(outgoing) });
+    return unsentRow(topic.sender, outgoing, { head, hasEcho: echoes.has(outgoing) });
   });
   return [
-    channel.history.older === null && channel.gaps.has(null) && gap("start"),
+    topic.history.older === null && topic.gaps.has(null) && gap("start"),
     stored,
     unconfirmed,
   ];

@@ -1,4 +1,4 @@
-// What the browser keeps for one account: its channels, places and unsent messages for all tabs, and
+// What the browser keeps for one account: its topics, places and unsent messages for all tabs, and
 // drafts for this one.
 
 import type { ErrorCode, Message, Stamp } from "../client/index.ts";
@@ -6,17 +6,18 @@ import type { Tried } from "../client/failover.ts";
 import { HOME } from "../page/session.ts";
 import { UNSENT, type Vault } from "../page/vault.ts";
 
+/** The name under which earlier releases have stored the topics. */
 const LIST = "channels";
 const SHOWN = "shown #";
 const NO_ROOM = "none";
 
 interface List {
   topics: string[];
-  /** The channel that a new tab opens. */
+  /** The topic that a new tab opens. */
   open?: string;
 }
 
-/** The latest messages of a channel that were read. */
+/** The latest messages of a topic that were read. */
 export interface Shown {
   /** The ends of their ids. */
   ids: string[];
@@ -24,13 +25,13 @@ export interface Shown {
   from: string;
 }
 
-/** The first messages of a channel that were unread when its `Shown` had this `from`. */
+/** The first messages of a topic that were unread when its `Shown` had this `from`. */
 export interface Unseen {
   messages: Pick<Message, "id" | "sent_at">[];
   from: string;
 }
 
-/** A channel's topic, or else a room's id. */
+/** A topic's name, or else a room's id. */
 export interface Place {
   topic?: string;
   room?: string;
@@ -53,7 +54,7 @@ export interface Unsent extends Place {
   number: number;
   /** By the device's clock. */
   typedAt: number;
-  /** In a channel, from just before its first try. */
+  /** In a topic, from just before its first try. */
   stamp?: Stamp;
   /** In a room, the account's name at a try that may have stored it. */
   triedAs?: string;
@@ -158,7 +159,7 @@ export class Saved {
     this.vault.setForTab(`reply ${place}`, message);
   }
 
-  /** The cursor up to which a channel has been read. */
+  /** The cursor up to which a topic has been read. */
   readTo(topic: string): string | undefined {
     return this.vault.get(`read #${topic}`);
   }
@@ -183,12 +184,12 @@ export class Saved {
     this.vault.set(`unseen #${topic}`, unseen && JSON.stringify(unseen));
   }
 
-  /** Calls `read` when another tab has read on in a channel. */
+  /** Calls `read` when another tab has read on in a topic. */
   watchShown(read: (topic: string) => void): void {
     this.vault.watch(SHOWN, read);
   }
 
-  /** Of every channel, room and tab, oldest first. */
+  /** Of every topic, room and tab, oldest first. */
   get allUnsent(): Unsent[] {
     return this.vault.unsent
       .flatMap((key) => this.unsent(key) ?? [])

@@ -1,4 +1,4 @@
-// Our messages to one channel or room, from being typed until three stores hold them or the user gives up.
+// Our messages to one topic or room, from being typed until three stores hold them or the user gives up.
 //
 // All tabs share them. A tab takes over the others' before it sends its own, so they keep their order.
 

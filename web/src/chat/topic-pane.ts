@@ -6,15 +6,15 @@ import type { Hello, LedgerpostError } from "../client/index.ts";
 import { button, checkLength, h, render, submitted } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
 import { icon } from "../page/icons.ts";
-import type { Channel } from "./channel.ts";
-import type { Channels } from "./channels.ts";
+import type { Topic } from "./topic.ts";
+import type { Topics } from "./topics.ts";
 import type { Saved } from "./saved.ts";
 import { LEAVE_UNSENT } from "./sender.ts";
 import { Transcript } from "./transcript.ts";
 
 const INCOMPLETE = "This history may be incomplete. It fills in by itself.";
 
-export const topicName = ({ topic }: Channel) => h("span", "topic", h("bdi", {}, topic));
+export const topicName = ({ name }: Topic) => h("span", "topic", h("bdi", {}, name));
 
 export const sendButton = () =>
   h("button", { class: "primary", "aria-label": "Send", title: "Send" }, icon("send"));
@@ -32,11 +32,11 @@ export class TopicPane {
   readonly transcript: Transcript;
   readonly element: Element;
   /** The one whose draft is in the composer. */
-  private drafting?: Channel;
+  private drafting?: Topic;
 
   constructor(
     me: Hello,
-    private readonly channels: Channels,
+    private readonly topics: Topics,
     private readonly saved: Saved,
     changed: () => void,
   ) {
@@ -51,36 +51,36 @@ export class TopicPane {
   }
 
   /** `trouble` is that of the connection to the node. */
-  show(channel: Channel, menu: Element, trouble?: LedgerpostError): void {
-    this.transcript.show(channel);
-    if (this.drafting !== channel) {
-      this.drafting = channel;
-      this.composer.value = this.saved.draft(channel.topic);
-      this.composer.placeholder = `Message #${channel.topic}`;
+  show(topic: Topic, menu: Element, trouble?: LedgerpostError): void {
+    this.transcript.show(topic);
+    if (this.drafting !== topic) {
+      this.drafting = topic;
+      this.composer.value = this.saved.draft(topic.name);
+      this.composer.placeholder = `Message #${topic.name}`;
     }
     render(
       this.header,
       menu,
-      h("h1", {}, topicName(channel)),
-      stateDot(trouble ? "Offline" : state(channel)),
-      button("Leave", (event) => this.leave(channel, event), { class: "quiet" }),
+      h("h1", {}, topicName(topic)),
+      stateDot(trouble ? "Offline" : state(topic)),
+      button("Leave", (event) => this.leave(topic, event), { class: "quiet" }),
     );
-    const down = trouble ?? channel.ended ?? channel.trouble;
-    const notices = [!!down && outage(down, !!trouble), channel.history.partial && INCOMPLETE];
+    const down = trouble ?? topic.ended ?? topic.trouble;
+    const notices = [!!down && outage(down, !!trouble), topic.history.partial && INCOMPLETE];
     render(
       this.notice,
       notices.map((text) => text && h("p", "notice warn", text)),
     );
   }
 
-  private leave(channel: Channel, { detail: clicks }: MouseEvent): void {
+  private leave(topic: Topic, { detail: clicks }: MouseEvent): void {
     // The second of a double click would land on the next topic.
     if (clicks > 1) return;
-    if (channel.unsent.length === 0 || confirm(LEAVE_UNSENT)) this.channels.leave(channel);
+    if (topic.unsent.length === 0 || confirm(LEAVE_UNSENT)) this.topics.leave(topic);
   }
 
   private keepDraft(): void {
-    if (this.drafting) this.saved.setDraft(this.drafting.topic, this.composer.value);
+    if (this.drafting) this.saved.setDraft(this.drafting.name, this.composer.value);
   }
 
   private send(): void {
@@ -113,7 +113,7 @@ export function outage(down: unknown, isOffline: boolean): string {
 }
 
 /** A topic is live once it has both its stream and its history. */
-function state({ ended, trouble, hasStream, history }: Channel): string {
+function state({ ended, trouble, hasStream, history }: Topic): string {
   const cause = ended ?? trouble ?? (history.isUnread ? history.problem : undefined);
   if (hasCode(cause, "forbidden")) return "Blocked";
   if (ended) return "Offline";

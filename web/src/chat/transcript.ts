@@ -1,10 +1,10 @@
-// The scrolling list of the open channel. It sticks to the newest message unless scrolled back.
+// The scrolling list of the open topic. It sticks to the newest message unless scrolled back.
 
 import type { Hello } from "../client/index.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
 import { idsInSight, isInSight } from "../page/sight.ts";
-import type { Channel, ScrollAnchor } from "./channel.ts";
+import type { Topic, ScrollAnchor } from "./topic.ts";
 import { mayPass } from "./history.ts";
 import { rows } from "./rows.ts";
 
@@ -19,7 +19,7 @@ export class Transcript {
   private readonly scroller = h("div", { class: "scroller", tabindex: 0 }, this.start, this.list);
   private readonly jump = button("", () => this.leap(), { class: "jump", hidden: true });
   readonly element = h("div", "transcript", this.scroller, this.jump);
-  private channel?: Channel;
+  private topic?: Topic;
   /** Where the list was last seen or put. */
   private top = 0;
 
@@ -32,7 +32,7 @@ export class Transcript {
   }
 
   toNewest(): void {
-    if (this.channel) this.channel.place = undefined;
+    if (this.topic) this.topic.place = undefined;
     this.top = this.scroller.scrollTop;
     this.changed();
   }
@@ -40,44 +40,44 @@ export class Transcript {
   /** What lies between counts as read. */
   skipToNewest(): void {
     this.toNewest();
-    this.channel?.markRead();
+    this.topic?.markRead();
   }
 
   /** A list that leaves the page forgets how far it was scrolled. */
   hide(): void {
-    this.channel = undefined;
+    this.topic = undefined;
   }
 
-  show(channel: Channel): void {
+  show(topic: Topic): void {
     const { scroller } = this;
-    if (this.channel && scroller.scrollTop !== this.top) this.channel.place = this.place();
-    this.channel = channel;
+    if (this.topic && scroller.scrollTop !== this.top) this.topic.place = this.place();
+    this.topic = topic;
 
-    render(this.start, start(channel));
-    render(this.list, rows(channel, this.me));
+    render(this.start, start(topic));
+    render(this.list, rows(topic, this.me));
     // Not every browser keeps a row in its place when others are put above it.
-    const { place } = channel;
+    const { place } = topic;
     const row = place && this.list.querySelector(`[data-key^="${place.id} "]`);
     if (row) scroller.scrollTop += Math.round(bottomOf(row) - place.bottom);
-    else [scroller.scrollTop, channel.place] = [scroller.scrollHeight, undefined];
+    else [scroller.scrollTop, topic.place] = [scroller.scrollHeight, undefined];
     this.top = scroller.scrollTop;
 
-    if (!channel.unread.isEmpty) channel.see(idsInSight(scroller));
-    if (!channel.place && channel.unread.isEmpty && isInSight()) channel.markRead();
-    const { size } = channel.unread;
-    this.jump.hidden = !channel.place && (size === 0 || channel.messages.length === 0);
-    render(this.jump, size ? `${count(size)} new` : "Newest", channel.place ? " ↓" : " ↑");
+    if (!topic.unread.isEmpty) topic.see(idsInSight(scroller));
+    if (!topic.place && topic.unread.isEmpty && isInSight()) topic.markRead();
+    const { size } = topic.unread;
+    this.jump.hidden = !topic.place && (size === 0 || topic.messages.length === 0);
+    render(this.jump, size ? `${count(size)} new` : "Newest", topic.place ? " ↓" : " ↑");
     const unread = this.list.querySelector('[data-key="unread"]') ?? this.start;
     const isNear = bottomOf(unread) > scroller.getBoundingClientRect().top - LOOK_AHEAD_PX;
-    const needsOlder = isNear || channel.history.isUnread;
-    if (needsOlder && channel.canLoadOlder) void channel.history.loadOlder();
+    const needsOlder = isNear || topic.history.isUnread;
+    if (needsOlder && topic.canLoadOlder) void topic.history.loadOlder();
   }
 
   /** From the end to the first unread message, or towards it, and from elsewhere to the end. */
   private leap(): void {
-    const { channel } = this;
-    if (!channel || channel.place) return this.skipToNewest();
-    const row = this.list.querySelector(`[data-key^="${channel.unread.first} "]`) ?? this.start;
+    const { topic } = this;
+    if (!topic || topic.place) return this.skipToNewest();
+    const row = this.list.querySelector(`[data-key^="${topic.unread.first} "]`) ?? this.start;
     row.scrollIntoView({ block: "start" });
   }
 
@@ -97,7 +97,7 @@ export class Transcript {
 const bottomOf = (element: Element) => element.getBoundingClientRect().bottom;
 
 /** What stands above the first message. */
-function start({ history, ended, trouble, messages }: Channel): Child {
+function start({ history, ended, trouble, messages }: Topic): Child {
   const problem = history.problem ?? (history.isUnread ? ended : undefined);
   if (problem) {
     const text = `Cannot read messages. ${sentence(problem)}`;

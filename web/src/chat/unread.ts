@@ -1,4 +1,4 @@
-// Which messages of a channel are unread: those after its saved cursor that were never shown.
+// Which messages of a topic are unread: those after its saved cursor that were never shown.
 //
 // A cursor can give a message again, so the latest ones that were shown are saved beside it. Both
 // are written as the reader reads, so no tab has a place of its own to lose, or to put back late.
@@ -6,7 +6,7 @@
 
 import type { Client, Message, Page } from "../client/index.ts";
 import { pause } from "../client/link.ts";
-import type { Channel } from "./channel.ts";
+import type { Topic } from "./topic.ts";
 import { mayPass } from "./history.ts";
 import type { Saved, Shown } from "./saved.ts";
 
@@ -55,7 +55,7 @@ export class Unread {
     return [...this.messages.values()].sort((a, b) => (a.sent_at < b.sent_at ? -1 : 1))[0]?.id;
   }
 
-  /** A channel that was never read is counted from where its first stream began. */
+  /** A topic that was never read is counted from where its first stream began. */
   start(cursor: string): void {
     if (!this.saved.readTo(this.topic)) this.saved.setReadTo(this.topic, cursor);
   }
@@ -145,21 +145,23 @@ export class Unread {
 
 /**
  * Counts what came while the page was closed, with one call if all goes well, and otherwise for as
- * long as it takes. A channel is counted once it has its stream, which counts what comes later.
+ * long as it takes. A topic is counted once it has its stream, which counts what comes later.
  */
-export async function countMissed(client: Client, channels: Channel[]): Promise<void> {
-  const opened = Promise.all(channels.map((channel) => channel.opened));
+export async function countMissed(client: Client, topics: Topic[]): Promise<void> {
+  const opened = Promise.all(topics.map((topic) => topic.opened));
   await Promise.race([opened, new Promise((resolve) => setTimeout(resolve, OPENING_MS))]);
   for (let tries = 0; ; tries++) {
-    const owed = channels.filter(({ unread, signal }) => unread.uncounted && !signal.aborted);
+    const owed = topics.filter(({ unread, signal }) => unread.uncounted && !signal.aborted);
     if (owed.length === 0) return;
     const ready = owed.filter(({ hasStream }) => hasStream);
-    const places = ready.map(({ topic, unread }) => ({ topic, after: unread.uncounted }));
+    const places = ready.map(({ name, unread }) => ({ topic: name, after: unread.uncounted }));
     try {
-      for (const { topic, page, error } of places.length ? await client.updates(places) : []) {
-        const channel = ready.find((channel) => channel.topic === topic);
-        if (page) channel?.noteMissed(page);
-        else if (channel && !mayPass(error)) channel.unread.uncounted = undefined;
+      for (const { topic: name, page, error } of places.length
+        ? await client.updates(places)
+        : []) {
+        const topic = ready.find((it) => it.name === name);
+        if (page) topic?.noteMissed(page);
+        else if (topic && !mayPass(error)) topic.unread.uncounted = undefined;
       }
     } catch (error) {
       if (!mayPass(error)) return;

@@ -34,7 +34,7 @@ export interface ScrollAnchor {
 const isBefore = (a: Message, b: Message) =>
   a.sent_at < b.sent_at || (a.sent_at === b.sent_at && a.id < b.id);
 
-export class Channel {
+export class Topic {
   /** Live ones as they came, so that none moves on the screen. The rest in the order of history. */
   messages: Message[] = [];
   readonly sender: Sender;
@@ -63,13 +63,13 @@ export class Channel {
   constructor(
     private readonly client: Client,
     saved: Saved,
-    readonly topic: string,
+    readonly name: string,
     private readonly changed: () => void,
   ) {
     const onStored = (text: string, receipt: Receipt) => this.addStored(text, receipt);
-    this.sender = new Publisher(client, saved, topic, onStored, changed);
+    this.sender = new Publisher(client, saved, name, onStored, changed);
     this.history = new History(client, this, changed);
-    this.unread = new Unread(saved, topic);
+    this.unread = new Unread(saved, name);
     this.opened = new Promise<void>((resolve) => void this.follow(resolve).then(resolve));
   }
 
@@ -152,7 +152,7 @@ export class Channel {
   private addStored(text: string, receipt: Receipt): void {
     const { user: sender, node: origin } = this.client.identity;
     const { id, sent_at } = receipt;
-    const message = { id, sent_at, topic: this.topic, sender, origin, verified: true, text };
+    const message = { id, sent_at, topic: this.name, sender, origin, verified: true, text };
     const kept = this.byId.get(id) ?? message;
     const wasHeldUp = this.trouble ?? this.unsent.some(({ problem }) => problem?.temporary);
     if (kept === message && wasHeldUp) this.ahead.add(kept);
@@ -183,7 +183,7 @@ export class Channel {
 
   /** Goes on from where the last stream ended. */
   private async listen(onLive: () => void): Promise<void> {
-    const stream = await this.client.subscribe(this.topic, {
+    const stream = await this.client.subscribe(this.name, {
       after: this.stream?.cursor,
       signal: this.signal,
       onTrouble: (trouble) => {
