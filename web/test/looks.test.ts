@@ -27,6 +27,25 @@ test("a newcomer is in no topic, and a new tab opens the room that was open last
   await tab.getByRole("heading", { name: "Garden" }).waitFor();
 });
 
+for (const isCommunity of [false, true])
+  test(`owners and moderators are marked in ${isCommunity ? "a community" : "a room"}, while they are that`, async (t) => {
+    const { ada, bob, room } = await pair(t, "public");
+    if (isCommunity) await ada.api.call("add_channel", { room, name: "help" });
+    const marks = (expected: string[]) =>
+      eventually(async () =>
+        assert.deepEqual(await bob.page.locator(".message .role").allTextContents(), expected),
+      );
+    await ada.api.call("send", { room, text: "one" });
+    await shows(bob.page, ["one"]);
+    await bob.api.call("send", { room, text: "two" });
+    await shows(bob.page, ["one", "two"]);
+    await marks(["owner"]);
+    await ada.api.call("set_role", { room, who: bob.id, role: "moderator" });
+    await marks(["owner", "moderator"]);
+    await ada.api.call("set_role", { room, who: bob.id, role: "member" });
+    await marks(["owner"]);
+  });
+
 test("an id stands only beside a name that could pass for another's", async (t) => {
   const { ada, bob, room } = await pair(t, "public");
   const ids = (expected: string[]) =>

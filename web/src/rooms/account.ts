@@ -19,6 +19,7 @@ import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
 import { channelOf, isSamePlace, keyOf, type Place } from "./place.ts";
 import { Reading } from "./reading.ts";
+import { Roles } from "./roles.ts";
 import { Timeline } from "./timeline.ts";
 import { Uploads } from "./uploads.ts";
 
@@ -53,6 +54,7 @@ export class Account {
   /** Settles once `me` is set. */
   readonly ready: Promise<void>;
   readonly uploads = new Uploads(this);
+  readonly roles = new Roles(this);
   private readonly outboxes = new Map<string, Outbox>();
   /** The latest first. They follow the updates too. */
   private earlier: Timeline[] = [];
@@ -158,6 +160,7 @@ export class Account {
   open(id = "", { message, ...goal }: Goal = {}): void {
     this.saved.openRoom = id;
     const room = (this.current = this.me?.rooms.find((room) => room.id === id));
+    this.roles.follow(room);
     const [place, left] = [room && this.placeIn(room, goal), this.timeline];
     const isOpen = !!place && !!left && isSamePlace(place, left.place);
     const { unread, read } = this.countsOf(place);
@@ -325,6 +328,7 @@ export class Account {
     if (updates.messages.length > 0 && updates.cursor <= this.ruledAt) timeline?.refold();
     this.earlier.forEach((it) => it.take(updates));
     this.drop((message) => updates.deleted.some(({ id }) => id === message.id));
+    this.roles.take(updates.rooms);
     this.onUpdates?.(updates);
     this.changed();
   }

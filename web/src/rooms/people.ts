@@ -8,6 +8,7 @@ import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { idIfAlike, noteNames } from "./names.ts";
 import { signUps } from "./profile.ts";
+import { roleLabel } from "./roles.ts";
 
 const ROLES: Role[] = ["member", "moderator", "owner"];
 
@@ -97,6 +98,7 @@ function offerActions(
   const timeOut = (duration: string) => call("time_out", { ...target, duration });
   const mayTimeOut = room.community && moderates(room) && !isMe && role !== null;
   dialog.show(
+    roleLabel(account.roles.of(room, who)),
     copyable("Account id", who),
     h(
       "div",

@@ -12,6 +12,7 @@ import { react, showActions } from "./actions.ts";
 import { attachment } from "./files.ts";
 import { idIfAlike, isAlike } from "./names.ts";
 import { showPerson } from "./people.ts";
+import { roleLabel } from "./roles.ts";
 import type { Row, Timeline } from "./timeline.ts";
 
 /** As many characters as the node quotes. */
@@ -82,6 +83,7 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
       ids,
       message.revision,
       room.role,
+      account.roles.of(room, message.account),
       isLinked,
       isAlike(message),
     ]);
@@ -105,7 +107,11 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
     last.account === me?.account &&
     last.name === me.name &&
     Date.now() - +new Date(last.sent_at) < RUN_MS;
-  const head = me && !isOurRun && heading(me, h("bdi", "sender", me.name), new Date());
+  const ourName = me && [
+    h("bdi", "sender", me.name),
+    roleLabel(account.roles.of(room, me.account)),
+  ];
+  const head = me && !isOurRun && heading(me, ourName, new Date());
   const mayResend = account.mayPost(room);
   render(
     list,
@@ -152,7 +158,10 @@ function row(account: Account, room: Room, message: Row, context: Context): Elem
   const openThread = () => account.open(room.id, { channel, thread: thread?.id ?? id });
   const time = new Date(message.sent_at);
   const showSender = () => showPerson(account, account.current ?? room, message);
-  const sender = button(h("bdi", "sender", name), showSender, { class: "person" });
+  const sender = [
+    button(h("bdi", "sender", name), showSender, { class: "person" }),
+    roleLabel(account.roles.of(room, message.account)),
+  ];
   const states = [
     message.mentions_me && "for-me",
     account.linked === id && "linked",
@@ -204,7 +213,7 @@ function row(account: Account, room: Room, message: Row, context: Context): Elem
 
 function heading(
   { name, account, via }: Pick<Row, "name" | "account" | "via">,
-  sender: Element,
+  sender: Child,
   time: Date,
   more?: Child,
 ): Element {
