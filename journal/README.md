@@ -406,6 +406,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [It can run the real transport on slow machines](slow-machines-in-the-simulator.md)
 - [The bench checks every answer without slowing the load](checking-a-run.md)
 - [The bench has slow machines and full pages](an-honest-bench.md)
+- [The cases of bugs share one harness](one-harness-for-the-cases.md)
+- [What CI waits for](what-ci-waits-for.md)
 - [Tests that passed by their seeds](tests-that-had-lucky-seeds.md)
 - [What the mends since 0.4.0 cost the main job](what-the-mends-cost-the-main-job.md)
 - [The lab says what it saw, and what it could not see](a-lab-that-says-what-it-saw.md)
