@@ -19,8 +19,9 @@ replaced it. A failed set-up always exits with 1. When a case has ended its node
 **How it was checked.**
 
 - Each case's numbers and strings were compared with those of its old script, and every difference was read.
-- All 424 rows ran, and each went as its state says. But for figures and paths, 387 of 387 last lines that were compared are those of the last CI run.
-- RERUNS
+- All 424 rows ran, and each went as its state says. Of 387 last lines that were compared with the last CI run's, 386 differ only in figures and paths, and one in how a connection broke.
+- They ran on three cores, up to 3.7 times as densely as in CI. Four that need CPU failed so, and passed in one more run at CI's density: `dead_topic_refuses_other_streams`,
+  `jitter_keeps_streams_waiting`, `slow_chapter_pages` and `large_store_is_never_excused`.
 
 **The port's own mistakes.** It turned `restart(a if x else b)` into `a if x else b.restart()`, and dropped a `JOIN` along with the list that held its answer.
 The first showed only because mypy complained of another thing on that line, and the case would have passed without its fault. That is why constants were

@@ -27,6 +27,6 @@ That leaves 24 to 27 minutes. nextest now lists each test that takes over a minu
 | option | why not yet |
 |---|---|
 | Simulations at idle priority on all cores, beside the parts that mostly sleep | Up to 6 minutes. But Linux shares the CPU among sessions first (`sched_autogroup_enabled`), and priority counts only within one. It needs a cgroup with `cpu.idle`, and many runs to trust |
-| More cases of bugs to a core | The 376 light ones hold 5,500 core-seconds. With 22 on three cores, 3.7 times as dense, they took 11 minutes, and three failed that pass when they have room. With weights for those, this is the cheapest next step: about 2 minutes |
+| More cases of bugs to a core | The 376 light ones hold 5,500 core-seconds. With 22 on three cores, 3.7 times as dense, they and the 17 next in weight took 11 minutes, and three failed that pass when they have room. With weights for those, this is the cheapest next step: about 2 minutes |
 | Simulations at `opt-level = 3` | A release build plays `quick.toml` in 7.6 to 9.0 s of CPU, and a debug build in 11.8 to 12.5 (three runs each, in turn). So at most 110 s, with the assertions off, less another build |
 | Moving mended cases to the simulator | The real gain, but case by case. Many are about files, signals and clients, which it lacks |
