@@ -9,7 +9,7 @@ use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Expiry, Query, StoreError};
 
 use crate::api::{Call, Command, Reply};
-use crate::wire::frame::{Frame, Urgency};
+use crate::wire::frame::{ExpressProof, Frame, Urgency};
 
 /// What a shell drives: the [`Core`](crate::Core), or something that wraps it.
 pub trait Machine: Send {
@@ -83,6 +83,8 @@ pub enum Input {
     CalledBack {
         token: u64,
     },
+    /// Some node's [`Output::Express`]. It may be forged.
+    Express(ExpressProof),
     /// Replaces those of the [`Setup`], or the last of these.
     Addresses(Box<Addresses>),
     /// While a link lasts, each frame arrives exactly once, in any order.
@@ -168,6 +170,11 @@ pub enum Output {
     CallBack {
         address: SocketAddr,
         token: u64,
+    },
+    /// Sends `proof` in one small packet, if there is one to spare.
+    Express {
+        address: SocketAddr,
+        proof: ExpressProof,
     },
     /// Has the transport take a packet that came through a [tunnel](crate::Tunnel).
     Unwrapped {

@@ -233,6 +233,7 @@ impl Host {
             Output::Dial { address, peer, .. } => self.transport.dial(turn, address, peer),
             Output::Knock { address, peer, .. } => transport::knock(turn, address, peer),
             Output::CallBack { address, token } => transport::call_back(turn, address, token),
+            Output::Express { address, proof } => transport::express(turn, address, proof),
             // These links have no packets, so no knock at a tunnel is answered.
             Output::Unwrapped { .. } => {}
             // Nobody floods a host with others.

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, codec};
+use mesh::frame::ExpressProof;
 use mesh::{Frame, Input, LinkId};
 
 use crate::Node;
@@ -43,10 +44,11 @@ pub(crate) enum Packet {
     Ping,
     Frame(Box<Frame>),
     Closed,
-    /// These three are of no link.
+    /// These four are of no link.
     Knock(NodeId),
     Here,
     CallBack(u64),
+    Express(Box<ExpressProof>),
     /// Not a real packet: the receiver's next keep-alive is due now.
     KeepAliveDue,
 }
@@ -252,6 +254,7 @@ impl Transport {
             Packet::Knock(_) => {}
             Packet::Here => inputs.push(Input::KnockAnswered { address: from.address() }),
             Packet::CallBack(token) => inputs.push(Input::CalledBack { token }),
+            Packet::Express(proof) => inputs.push(Input::Express(*proof)),
             Packet::KeepAliveDue => self.transmit(turn, link, Packet::Ping),
         }
     }
@@ -456,6 +459,12 @@ pub(crate) fn knock(turn: &mut Turn, address: SocketAddr, sought: NodeId) {
 pub(crate) fn call_back(turn: &mut Turn, address: SocketAddr, token: u64) {
     if let Some(peer) = turn.network.listener(address) {
         send_once(turn, peer, Packet::CallBack(token));
+    }
+}
+
+pub(crate) fn express(turn: &mut Turn, address: SocketAddr, proof: ExpressProof) {
+    if let Some(peer) = turn.network.listener(address) {
+        send_once(turn, peer, Packet::Express(proof.into()));
     }
 }
 

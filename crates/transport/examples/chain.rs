@@ -125,6 +125,7 @@ fn station(
                 | Event::KnockAnswered { .. }
                 | Event::DialGap(_)
                 | Event::CalledBack { .. }
+                | Event::Express(_)
                 | Event::OtherVersion { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);

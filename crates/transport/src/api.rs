@@ -75,6 +75,7 @@ pub enum Event {
     CalledBack {
         token: u64,
     },
+    Express(mesh::frame::ExpressProof),
     /// One or more whole frames, end to end, and when they arrived.
     Batch {
         link: LinkId,
@@ -100,6 +101,7 @@ impl Event {
             Self::KnockAnswered { address } => Input::KnockAnswered { address },
             Self::DialGap(gap) => Input::DialGap(gap),
             Self::CalledBack { token } => Input::CalledBack { token },
+            Self::Express(proof) => Input::Express(proof),
             Self::OtherVersion { address, protocol } => Input::OtherVersion { address, protocol },
             Self::Batch { .. } => return None,
         })

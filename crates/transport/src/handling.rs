@@ -35,6 +35,8 @@ pub struct Handling {
     pub is_receipt: bool,
     /// It is a publish of this node's own, which a full line [puts last, and may drop](super::channel).
     pub is_upload: bool,
+    /// It is a proof that also goes straight to its origin, and so needs no second copy.
+    pub has_express: bool,
     /// For a live message: when it is as old as the usual one that this node sends.
     pub usual: Option<Instant>,
 }
@@ -48,6 +50,7 @@ impl From<Urgency> for Handling {
             purpose: Purpose::Publish,
             is_receipt: false,
             is_upload: false,
+            has_express: false,
             usual: None,
         }
     }
@@ -68,6 +71,7 @@ impl Handling {
             purpose: frame.purpose(),
             is_receipt: matches!(frame, Frame::Receipts(_)),
             is_upload: false,
+            has_express: matches!(frame, Frame::Done { has_express: true, relays, .. } if *relays >= crate::trial("UNCOPIED_FROM", 0) as u8),
             usual,
         }
     }

@@ -10,6 +10,7 @@ mod cipher;
 pub mod clock;
 mod config;
 mod cores;
+mod express;
 mod generations;
 #[cfg(test)]
 mod golden;
@@ -93,6 +94,7 @@ const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
 const MAX_KNOCKED: usize = 8192;
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
+use base::trial;
 pub struct Transport {
     id: NodeId,
     socket: Tunnelled,
@@ -103,6 +105,7 @@ pub struct Transport {
     knocked: HashSet<SocketAddr>,
     /// The tokens of the calls back that the core waits for.
     awaited: HashSet<u64>,
+    express: express::Awaited,
     links: Links,
     resting: Resting,
     readers: Readers,
@@ -143,6 +146,7 @@ impl Transport {
             pace: Pace::new(),
             knocked: HashSet::new(),
             awaited: HashSet::new(),
+            express: express::Awaited::default(),
             links: Links::default(),
             resting: Resting::default(),
             readers: Readers::new(),
@@ -372,6 +376,9 @@ impl Transport {
                 let token = self.awaited.take(&u64::from_le_bytes(token));
                 return self.events.extend(token.map(|token| Event::CalledBack { token }));
             }
+            Some(Packet::Short(Head { body: Body::Proof(proof), .. }, _)) => {
+                return self.events.extend(self.express.takes().then_some(Event::Express(proof)));
+            }
             Some(Packet::Short(Head { from_dialer, number, body }, length)) => {
                 (route(number, !from_dialer), body, length)
             }
@@ -512,7 +519,17 @@ impl Transport {
         local_ip: Option<IpAddr>,
         packet: &[u8],
     ) {
-        self.traffic.count(Kind::Handshake, packet.len());
+        self.send_alone(now, (to, local_ip), Kind::Handshake, packet);
+    }
+
+    fn send_alone(
+        &mut self,
+        now: Instant,
+        (to, local_ip): (SocketAddr, Option<IpAddr>),
+        kind: Kind,
+        packet: &[u8],
+    ) {
+        self.traffic.count(kind, packet.len());
         self.writers.on_sent(now, packet.len());
         let mut train = Train::new((&mut self.socket, &mut self.buffer), now, to, local_ip);
         train.push(|buffer| buffer.extend(packet));
@@ -596,6 +613,7 @@ impl Transport {
                 self.knock(now, address, peer, can_wait)
             }
             Output::CallBack { address, token } => self.call_back(now, address, token),
+            Output::Express { address, proof } => self.send_express(now, address, proof),
             Output::AwaitCalls(tokens) => self.awaited = tokens.into_iter().collect(),
             Output::Close { link } => self.close(now, link),
             Output::Unwrapped { from, packet } => {
@@ -604,7 +622,10 @@ impl Transport {
             Output::Send { link, frame } if frame.wraps_packet() => {
                 self.send_wrapped(now, link, &frame)
             }
-            Output::Send { link, frame } => {
+            Output::Send { link, mut frame } => {
+                if let mesh::Frame::Request(request) = &mut frame {
+                    self.review_express(now, link, request);
+                }
                 let encode = |batch: &mut _| codec::encode_into(&frame, batch);
                 let age = frame.live_messages().next().map(|record| wall - record.sent_at());
                 let usual = age.and_then(|age| self.usual_age.reached(now, age));

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use base::{Instant, codec};
 use bytes::{Buf, BufMut};
+use mesh::frame::ExpressProof;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::Delay;
@@ -68,6 +69,8 @@ pub enum Body<'a> {
     CallBack([u8; 8]),
     /// As `Sealed`, in this generation. It is sent only to a peer that has shown that it knows of those.
     Renewed(WireStamp, u32),
+    /// Of no link. It is sent only to a node that has asked for it.
+    Proof(ExpressProof),
 }
 
 impl Body<'_> {

@@ -91,6 +91,7 @@ impl End {
                 | Event::Lagging { .. }
                 | Event::Backlog { .. }
                 | Event::Leaving { .. }
+                | Event::Express(_)
                 | Event::DialGap(_) => {}
                 Event::DialFailed { .. } => self.failed_dials += 1,
                 Event::OtherVersion { .. } => {}

@@ -19,7 +19,7 @@ use crate::workload::AdversaryKind;
 /// The frame that claims `slot` of request `id`, as if from its keeper.
 pub fn claim(id: u64, slot: u8, proof: Proof) -> Frame {
     let (queued, grant) = (<_>::default(), mesh::frame::Grant::OPEN);
-    Frame::Done { id, slot, relays: 0, queued, grant, proof, reading: None }
+    Frame::Done { id, slot, relays: 0, queued, grant, proof, reading: None, has_express: false }
 }
 
 /// Makes `core` behave as `kind`.

@@ -273,6 +273,7 @@ impl Core {
             Input::KnockAnswered { address } => self.overlay.on_knock_answered(now, address),
             Input::DialGap(gap) => self.overlay.set_dial_gap(gap),
             Input::CalledBack { token } => self.overlay.on_called_back(token),
+            Input::Express(proof) => self.on_express(proof),
             Input::Addresses(all) => self.overlay(|overlay, cx| overlay.on_addresses(cx, *all)),
             Input::Frame { link, frame } => self.on_frame(link, frame),
             Input::Command { call, command } => self.on_user_command(call, command),

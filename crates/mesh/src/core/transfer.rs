@@ -11,7 +11,7 @@ use super::saved::Shelf;
 use crate::link::Link;
 use crate::machine::{LinkId, Output};
 use crate::transfer::{Action, Net, Served, Transfer, Wrote};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{ExpressProof, Frame};
 
 impl Core {
     fn transfer(&mut self) -> (&mut Transfer, Net<'_>) {
@@ -28,6 +28,7 @@ impl Core {
                 self.send(link, frame);
                 self.out.push(Output::Fare { link, urgency, fare });
             }
+            Action::Express { address, proof } => self.out.push(Output::Express { address, proof }),
             Action::Serve(service) => self.serve(service),
             Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),
@@ -67,7 +68,7 @@ impl Core {
         let (transfer, net) = &mut self.transfer();
         match frame {
             Frame::Request(request) => transfer.handle_request(net, link, request),
-            Frame::Done { id, slot, relays, queued, grant, proof, reading } => {
+            Frame::Done { id, slot, relays, queued, grant, proof, reading, .. } => {
                 transfer.handle_done(net, link, (id, slot), (relays, queued, grant), proof, reading)
             }
             Frame::Refused { id, slots, reason } => {
@@ -75,6 +76,11 @@ impl Core {
             }
             _ => unreachable!("the frame is another part's"),
         }
+    }
+
+    pub(super) fn on_express(&mut self, proof: ExpressProof) {
+        let (transfer, mut net) = self.transfer();
+        transfer.handle_express(&mut net, proof);
     }
 
     pub(super) fn on_slow(&mut self, link: LinkId, delay: Duration) {

@@ -53,7 +53,7 @@ use self::joining::Joining;
 use self::plan::Plan;
 use self::reach::Reach;
 use self::roll_call::RollCalls;
-pub use self::scope::is_private;
+pub use self::scope::{is_private, may_name};
 use self::setbacks::Setbacks;
 use self::shortcuts::Shortcuts;
 use self::signers::Signers;

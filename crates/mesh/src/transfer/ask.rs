@@ -29,17 +29,17 @@ const DEAD_TRIPS: u32 = 8;
 /// A request that a neighbour has yet to answer in full.
 pub struct Ask {
     pub link: LinkId,
-    job: u64,
-    own: bool,
-    legs: Legs,
+    pub job: u64,
+    pub own: bool,
+    pub legs: Legs,
     /// The places in `legs` that are still unanswered.
     open: u8,
     /// The proofs that we will pay for, and have paid for.
     need: u8,
     paid: u8,
-    tariff: Tariff,
-    kind: Kind,
-    sent: Instant,
+    pub tariff: Tariff,
+    pub kind: Kind,
+    pub sent: Instant,
 }
 
 impl Ask {
@@ -80,6 +80,7 @@ impl Transfer {
             return Err(busy);
         }
         self.blocks(id, kind).map_or(Ok(()), Err)?;
+        let express = self.express_for(&self.jobs[&job], id, relays);
         let (number, peer) = (self.next_number(), self.peers.entry(id).or_default());
         // A probe that goes back the way it came is work for the neighbour, and not for us.
         if from != id {
@@ -107,6 +108,7 @@ impl Transfer {
             targets: legs.iter().map(target).collect(),
             work: order.work.clone(),
             credential: None,
+            express,
         };
         self.origins.introduce(net.now, (from, id), &mut request);
         // Others can cause probes at will.
@@ -135,7 +137,9 @@ impl Transfer {
         reading: Option<Box<Reading>>,
     ) {
         let (now, Some(link)) = (net.now, net.links.get(id)) else { return };
-        let Some(ask) = self.asks.get_mut(&number).filter(|ask| ask.link == id) else { return };
+        let Some(ask) = self.asks.get(&number).filter(|ask| ask.link == id) else { return };
+        let queued = self.queue_behind(ask, queued);
+        let ask = &mut self.asks[&number];
         // A proof is paid once.
         let leg = ask.legs.get(usize::from(place)).filter(|_| ask.open >> place & 1 == 1);
         let Some(&leg) = leg else { return };
@@ -163,7 +167,6 @@ impl Transfer {
             net.ledger.observe(now, link.account, Evidence::Served);
         }
         (ask.open, ask.paid) = (ask.open & !(1 << place), ask.paid + 1);
-        let queued = queued.delay().max(peer.delay(ask.kind.lane)).max(self.pace.hidden_queue());
         let hops = relays.min(MAX_RELAYS) + 1;
         let (job, proven) =
             (ask.job, Proven { leg, proof, reading, asked: ask.sent, queued, hops });
@@ -176,6 +179,11 @@ impl Transfer {
         if let Some(slots @ 1..) = unused {
             self.on_unused(net, job, slots);
         }
+    }
+
+    /// The longest queue that an answer has met, which says that it was so long `queued`.
+    pub(super) fn queue_behind(&self, ask: &Ask, queued: Queued) -> Duration {
+        queued.delay().max(self.delay(ask.link, ask.kind.lane)).max(self.pace.hidden_queue())
     }
 
     pub fn handle_refused(

@@ -2,11 +2,14 @@
 //!
 //! It never pays for more proofs than it said it needs. A relay that gets more bears their cost.
 
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Refusal, Stamp, codec};
 use ledger::{AccountId, Lane, Ledger, Payer, Standing};
 
 use super::credit::grant;
+use super::express::return_address;
 use super::job::{Asker, Job};
 use super::limits::is_within_limits;
 use super::origins::Serial;
@@ -15,7 +18,7 @@ use super::tariff::Tariff;
 use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, Wrote, slots_of};
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, MAX_FRAME, Queued, Request, ShortId, Target, Work};
+use crate::wire::frame::{Frame, MAX_FRAME, Queued, Request, ReturnAddress, ShortId, Target, Work};
 
 /// What an admitted request that proves nothing counts against the asker's limit.
 const FAILED_ATTEMPT: u64 = 1;
@@ -39,6 +42,7 @@ pub struct Bill {
     pub reserved: u64,
     /// It is a member's token of service, which one queue on its way onward must let through as well.
     pub is_token: bool,
+    pub return_address: Option<Box<ReturnAddress>>,
     /// The proofs that it has asked for, and has been sent.
     need: u8,
     paid: u8,
@@ -82,6 +86,7 @@ impl Transfer {
             true => Some(neighbour),
             false => self.origins.identify(from, &mut request, net.directory),
         };
+        let return_address = return_address(link, &request);
         let Request { id, attempt, path, need, targets, work, .. } = request;
         let me = ShortId::from(&self.id);
         let leg = |(slot, target): (u8, Target)| Leg {
@@ -122,6 +127,7 @@ impl Transfer {
             serial,
             reserved: 0,
             is_token: false,
+            return_address,
             need,
             paid: 0,
             proofs,
@@ -292,8 +298,14 @@ impl Transfer {
         }
     }
 
+    /// The longest that a neighbour's work has waited here, apart from its store.
+    pub(super) fn queue_of(&self, bill: &Bill) -> Duration {
+        self.delay(bill.link, bill.lane).max(self.pace.hidden_queue())
+    }
+
     /// Sends a neighbour the answers that its job holds.
     pub(super) fn send_answers(&mut self, net: &mut Net, number: u64) {
+        let queue = self.jobs[&number].bill().map(|bill| self.queue_of(bill)).unwrap_or_default();
         let Job { asker: Asker::Neighbour(bill), .. } = &mut self.jobs[&number] else {
             return;
         };
@@ -311,10 +323,11 @@ impl Transfer {
             bill.paid += 1;
             bill.reserved -= price.total();
             peer.reserved -= price.total();
-            let queued = Queued::new(queued.max(delay).max(self.pace.hidden_queue()), bill.lane);
+            let queued = Queued::new(queued.max(queue), bill.lane);
             let grant = grant(delay, || net.ledger.patience(account));
+            let (slot, has_express) = (leg.slot, bill.return_address.is_some());
             let frame =
-                Frame::Done { id, slot: leg.slot, relays: hops, queued, grant, proof, reading };
+                Frame::Done { id, slot, relays: hops, queued, grant, proof, reading, has_express };
             self.actions.push_back(match is_page {
                 true => Action::SendPage { link, frame, fare: price },
                 false => Action::Send { link, frame },

@@ -143,7 +143,10 @@ impl Transfer {
     fn on_served(&mut self, net: &mut Net, Served { owner, slot, result }: Served) {
         self.end_chore((owner.job, slot), result.as_ref().ok().map(|proven| proven.leg));
         match result {
-            Ok(proven) => self.on_proven(net, owner.job, proven),
+            Ok(proven) => {
+                self.send_express(owner.job, &proven);
+                self.on_proven(net, owner.job, proven)
+            }
             Err(reason) => {
                 let failed = Failed { slots: 1 << slot, reason, word: Word::FirstHand, via: LOCAL };
                 self.on_failed(net, owner.job, failed)

@@ -9,6 +9,7 @@ mod ask;
 mod bill;
 mod bursts;
 mod credit;
+mod express;
 mod heat;
 mod hedge;
 mod job;
@@ -25,6 +26,7 @@ mod tests;
 mod turnstile;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,7 +52,7 @@ use crate::api::Counters;
 use crate::link::{Family, Link, Links};
 use crate::machine::LinkId;
 use crate::timers::Timers;
-use crate::wire::frame::{Frame, ShortId};
+use crate::wire::frame::{ExpressProof, Frame, ShortId};
 
 /// What it needs of the rest of the node.
 pub struct Net<'a> {
@@ -72,6 +74,10 @@ pub enum Action {
         link: LinkId,
         frame: Frame,
         fare: Price,
+    },
+    Express {
+        address: SocketAddr,
+        proof: ExpressProof,
     },
     /// This node is the keeper. Answered through [`Transfer::handle_served`].
     Serve(Service),

@@ -174,6 +174,7 @@ mod tests {
             targets: Default::default(),
             work: Work::Store(record.into()),
             credential: credential.cloned().map(Box::new),
+            express: <_>::default(),
         }
     }
 

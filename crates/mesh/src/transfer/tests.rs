@@ -111,6 +111,7 @@ impl Relay {
             path,
             need: 3,
             credential: None,
+            express: <_>::default(),
             targets: (0..5).map(target).collect(),
             work: Work::Store(
                 Record::decoy(TopicId([topic; 16]), origin, Stamp(1), 0, &[0; 99]).into(),
@@ -384,6 +385,7 @@ fn a_creditors_read_passes_those_that_wait_for_the_disk() {
                 path: Path::new(0, 0),
                 need: 1,
                 credential: None,
+                express: <_>::default(),
                 targets: [Target { keeper: None, lock: proof(0).lock() }].into_iter().collect(),
                 work: Work::Read(Box::new(read)),
             };

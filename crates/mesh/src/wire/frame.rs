@@ -1,5 +1,6 @@
 //! What neighbours say to each other. `docs/internals/protocol.md` describes each exchange.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -44,6 +45,9 @@ pub enum Frame {
         grant: Grant,
         proof: Proof,
         reading: Option<Box<Reading>>,
+        /// It also goes [straight to the origin](Express), so the sender's transport need not copy it.
+        #[serde(skip)]
+        has_express: bool,
     },
     /// The keepers whose places are set in `slots` will not do it.
     Refused {
@@ -313,6 +317,34 @@ pub struct Request {
     pub work: Work,
     /// The origin's, from a relay whose neighbour may lack it.
     pub credential: Option<Box<Credential>>,
+    #[serde(default)]
+    pub express: Express,
+}
+
+/// Whether the keepers of a publish are to send its origin an [`ExpressProof`] each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Express {
+    #[default]
+    No,
+    /// From the origin.
+    Wanted,
+    /// From a relay.
+    To(Box<ReturnAddress>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReturnAddress {
+    pub address: SocketAddr,
+    /// That of the origin's own request.
+    pub id: u64,
+}
+
+/// It travels on no link, and may be lost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExpressProof {
+    pub id: u64,
+    pub queued: Queued,
+    pub proof: Proof,
 }
 
 /// What a proof is bound to, beside the work and the keeper.

@@ -89,6 +89,7 @@ impl Filter for Impostor {
                 targets: self.keepers.iter().map(|&keeper| Target { keeper, lock }).collect(),
                 work: Work::Store(topic(0).seal(draft, &self.me).unwrap().into()),
                 credential: Some(Box::new(self.victim.1.clone())),
+                express: <_>::default(),
             });
             pass.outward(Output::Send { link, frame });
         }

@@ -317,7 +317,8 @@ fn in_vain(world: &World, id: u64, work: Work) -> Vec<Frame> {
     let target = |it| Target { keeper: Some((&world.id(Node(it))).into()), lock: Lock([0; 16]) };
     let (attempt, path) = (Attempt { view: group(world).1, nonce: [0; 8] }, Path::new(1, 1));
     let targets = (1..5).map(target).collect();
-    vec![Frame::Request(Request { id, attempt, path, need: 1, targets, work, credential: None })]
+    let (credential, express) = Default::default();
+    vec![Frame::Request(Request { id, attempt, path, need: 1, targets, work, credential, express })]
 }
 
 fn reads_passed_on(question: &Question, prints: usize) -> u64 {

@@ -163,7 +163,7 @@ impl Channel {
             ack_within: handling.ack_within(trip).into(),
             request: handling.is_request(),
             is_relayed: handling.answer == Answer::Relayed,
-            copy: handling.purpose == Purpose::Publish,
+            copy: handling.purpose == Purpose::Publish && !handling.has_express,
             purpose: handling.purpose,
             is_upload: handling.is_upload,
             is_first: handling.urgency == mesh::Urgency::First,
@@ -352,7 +352,7 @@ impl Channel {
         let pressed = 2 * bytes >= self.congestion.size();
         let followed = self.flight.has_more();
         // A large request may only be waiting for the line, and would be dear to repeat.
-        let may_watch = bytes <= MAX_UNASKED && self.trip.shortest() > FAR && !node.is_full();
+        let may_watch = bytes <= MAX_UNASKED && self.is_far() && !node.is_full();
         self.flight.send(stamp, timeouts, self.paced.is_some(), |needs| {
             // The loss of any other packet of a page is shown by the next.
             let ends_read = needs.purpose == Purpose::History && (needs.request || !followed);
@@ -606,7 +606,11 @@ impl Channel {
 
     /// Whether a loss is both likely and slow to repair.
     pub fn is_lossy(&self) -> bool {
-        self.clean_segments < CLEAN_SEGMENTS && self.trip.shortest() > FAR
+        self.clean_segments < CLEAN_SEGMENTS && self.is_far()
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.trip.shortest() > FAR
     }
 
     /// What it holds for the peer, and from the peer.
