@@ -89,6 +89,7 @@ impl Delays {
 }
 
 pub struct Lateness {
+    pub trace: [u64; 48],
     voices: Voices,
     /// Of how much longer than its link's shortest the middle round trip takes.
     excess: Estimate,
@@ -129,6 +130,7 @@ impl Default for Lateness {
     fn default() -> Self {
         let (excess, usual_trip, lag, waits, queued, sampled) = Default::default();
         Self {
+            trace: [0; 48],
             voices: Voices::default(),
             excess,
             spread: Estimate::default(),

@@ -666,6 +666,7 @@ impl Transport {
             if link.is_over(now) { self.abort(now, id, "closed") } else { self.links.settle(id) }
         }
         self.wrap_packets(now);
+        self.traffic.trace.as_flattened_mut().copy_from_slice(&self.lateness.trace);
         while let Some(id) = self.links.largest_above(MAX_BACKLOG) {
             self.abort(now, id, "the node is out of buffer space");
         }
