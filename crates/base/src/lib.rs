@@ -57,13 +57,3 @@ pub type Set<K> = indexmap::IndexSet<K, foldhash::fast::RandomState>;
 pub fn growth(len: usize, capacity: usize) -> usize {
     if len < capacity { 0 } else { len / 4 + 1 }
 }
-
-/// TRIAL
-pub fn trial(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("TRIAL_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -41,8 +41,7 @@ impl Transport {
     /// Withdraws the core's wish where it gains nothing, or this node has no packets to spare.
     pub(super) fn review_express(&mut self, now: Instant, link: LinkId, request: &mut Request) {
         if request.express == Express::Wanted
-            && !(crate::trial("EXPRESS", 1) == 1
-                && self.links.get(link).is_some_and(|it| it.channel.is_far())
+            && !(self.links.get(link).is_some_and(|it| it.channel.is_far())
                 && self.lateness.grant_packet(now, false)
                 && self.express.asks())
         {

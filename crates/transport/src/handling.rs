@@ -31,7 +31,6 @@ pub struct Handling {
     pub wait: Wait,
     pub answer: Answer,
     pub purpose: Purpose,
-    pub tag: u8,
     /// It only confirms deliveries, so it may leave with their acknowledgement.
     pub is_receipt: bool,
     /// It is a publish of this node's own, which a full line [puts last, and may drop](super::channel).
@@ -48,7 +47,7 @@ impl From<Urgency> for Handling {
             urgency,
             wait: Wait::No,
             answer: Answer::None,
-            purpose: Purpose::Publish, tag: 15,
+            purpose: Purpose::Publish,
             is_receipt: false,
             is_upload: false,
             has_express: false,
@@ -69,16 +68,10 @@ impl Handling {
             urgency,
             wait,
             answer,
-            purpose: frame.purpose(), tag: match frame {
- Frame::Request(r) if !r.work.is_read() => 0, Frame::Done{reading: None,..} => 1,
- Frame::Request(r) if matches!(&r.work, mesh::frame::Work::Read(it) if it.max_bytes == 0) => 2,
- Frame::Request(_) => 3, Frame::Done{..} => 4, Frame::Refused{..} => 5,
- Frame::Item{..} if frame.live_messages().next().is_some() => 6, Frame::Item{..} => 7, Frame::Poll{..} => 8,
- Frame::Tip(_) => 9, Frame::Receipts(it) if !it.is_empty() => 10, Frame::Receipts(_) => 11,
- _ if frame.purpose() == Purpose::Subscription => 12, _ if frame.purpose() == Purpose::Replica => 13, _ => 14 },
+            purpose: frame.purpose(),
             is_receipt: matches!(frame, Frame::Receipts(_)),
             is_upload: false,
-            has_express: matches!(frame, Frame::Done { has_express: true, relays, .. } if *relays >= crate::trial("UNCOPIED_FROM", 0) as u8),
+            has_express: matches!(frame, Frame::Done { has_express: true, .. }),
             usual,
         }
     }

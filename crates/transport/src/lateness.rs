@@ -89,7 +89,6 @@ impl Delays {
 }
 
 pub struct Lateness {
-    pub trace: [u64; 48],
     voices: Voices,
     /// Of how much longer than its link's shortest the middle round trip takes.
     excess: Estimate,
@@ -130,7 +129,6 @@ impl Default for Lateness {
     fn default() -> Self {
         let (excess, usual_trip, lag, waits, queued, sampled) = Default::default();
         Self {
-            trace: [0; 48],
             voices: Voices::default(),
             excess,
             spread: Estimate::default(),

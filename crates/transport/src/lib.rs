@@ -94,7 +94,6 @@ const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
 const MAX_KNOCKED: usize = 8192;
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
-use base::trial;
 pub struct Transport {
     id: NodeId,
     socket: Tunnelled,
@@ -666,7 +665,6 @@ impl Transport {
             if link.is_over(now) { self.abort(now, id, "closed") } else { self.links.settle(id) }
         }
         self.wrap_packets(now);
-        self.traffic.trace.as_flattened_mut().copy_from_slice(&self.lateness.trace);
         while let Some(id) = self.links.largest_above(MAX_BACKLOG) {
             self.abort(now, id, "the node is out of buffer space");
         }

@@ -38,7 +38,6 @@ pub struct Usage {
 /// Totals since the start. Bytes on the wire are UDP payloads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
-    pub trace: [[u64; 16]; 3],
     pub wire_bytes_sent: u64,
     pub wire_bytes_received: u64,
     pub repeated_bytes: u64,
@@ -73,9 +72,7 @@ impl Traffic {
         let frames = Purpose::NAMES.iter().map(|name| format!("{name}_frames_sent"));
         let kinds = Purpose::NAMES.iter().chain(&OTHER_KINDS);
         let packets = kinds.map(|name| format!("{name}_packets_sent"));
-        let names = ["pub","proof","probe","read","page","refused","deliv","report","poll","tip","receipt","beat","sub","replica","other","none"];
-        let trace = ["new","again","acks"].into_iter().zip(self.trace).flat_map(|(a, all)| names.into_iter().zip(all).map(move |(b, n)| (format!("x_{a}_{b}"), n)));
-        totals.chain(trace).chain(frames.zip(self.frames)).chain(packets.zip(self.packets)).collect()
+        totals.chain(frames.zip(self.frames)).chain(packets.zip(self.packets)).collect()
     }
 
     pub(super) fn count(&mut self, kind: Kind, bytes: usize) {

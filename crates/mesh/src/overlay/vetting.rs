@@ -73,7 +73,7 @@ impl Vetting {
         first.sort_by_key(|&id| cx.links[id].trials);
         first.truncate(PER_TICK);
         if first.is_empty() && second.is_some() && self.next_at_leisure <= now {
-            self.next_at_leisure = now + LEISURE * base::trial("VET", 1) as u32;
+            self.next_at_leisure = now + LEISURE;
             first.extend(second);
         }
         first

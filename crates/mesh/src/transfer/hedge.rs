@@ -39,7 +39,7 @@ impl Pace {
         let Estimate { mean, deviation } =
             known.unwrap_or(Estimate { mean: FIRST_GUESS, deviation: 0.0 });
         let trip = Duration::from_secs_f32(mean);
-        let direct = (trip + Duration::from_secs_f32(base::trial("DEV", 4) as f32 * deviation).max(trip * base::trial("LEAST", 50) as u32 / 100)).max(MIN_HEDGE);
+        let direct = (trip + Duration::from_secs_f32(4.0 * deviation).max(trip / 2)).max(MIN_HEDGE);
         // A page has many packets to lose, and a spare only lists it, so it is worth waiting for.
         let direct = if is_read { 2 * direct } else { direct };
         (if relays == 0 { direct } else { 2 * direct + trip * relays.into() }).min(MAX_HEDGE)
@@ -64,7 +64,7 @@ impl Pace {
         let estimate = self.estimates[usize::from(is_read)]
             .get_or_insert(Estimate { mean: each, deviation: each / 8.0 });
         // A few that waited for a dead node must not put off the hedges of all the rest.
-        let error = (each - estimate.mean).min(estimate.mean * base::trial("CLIP", 100) as f32 / 100.0 + 0.01);
+        let error = (each - estimate.mean).min(estimate.mean + 0.01);
         estimate.mean += error / 16.0;
         estimate.deviation += (error.abs() - estimate.deviation) / 16.0;
     }

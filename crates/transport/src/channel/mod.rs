@@ -164,7 +164,7 @@ impl Channel {
             request: handling.is_request(),
             is_relayed: handling.answer == Answer::Relayed,
             copy: handling.purpose == Purpose::Publish && !handling.has_express,
-            purpose: handling.purpose, tag: handling.tag,
+            purpose: handling.purpose,
             is_upload: handling.is_upload,
             is_first: handling.urgency == mesh::Urgency::First,
         };
@@ -274,7 +274,7 @@ impl Channel {
             request: true,
             is_relayed: false,
             copy: false,
-            purpose: Purpose::Overlay, tag: 15,
+            purpose: Purpose::Overlay,
             is_upload: false,
             is_first: false,
         };
@@ -301,7 +301,6 @@ impl Channel {
             (Some(_), _) => Kind::Ping,
             (None, _) => Kind::Ack,
         };
-        if let Some(n) = needs { node.trace[n.tag as usize + if kind == Kind::Resend {16} else {0}] += 1; }
         let mut contents = Contents { ack: None, segment };
         if let Some(Segment { number, timing: Timing::Overdue, .. }) = contents.segment {
             self.pace(now, codec::encoded_len(&contents));
@@ -448,8 +447,7 @@ impl Channel {
             return Err("an acknowledgement names what was never sent");
         }
         let (before, mut awaits_proof, mut resends) = (self.flight.bytes(), false, None);
-        let mut tag = 15;
-        self.flight.on_ack(ack, |sent| { tag = tag.min(sent.needs.tag);
+        self.flight.on_ack(ack, |sent| {
             resends = resends.max(Some(sent.resends));
             self.clean_segments = self.clean_segments.saturating_add((!sent.needs.copy).into());
             awaits_proof |= sent.needs.request && sent.needs.purpose == Purpose::Publish;
@@ -458,7 +456,6 @@ impl Channel {
         if let Some((resends, voice)) = resends.zip(self.voice).filter(|_| before <= MAX_UNASKED) {
             node.on_arrival(now, voice, resends);
         }
-        if is_bare { node.trace[32 + tag as usize] += 1; }
         if awaits_proof && let Some(voice) = self.voice {
             node.on_publish_acknowledged(now, voice, is_bare);
         }

@@ -38,7 +38,6 @@ pub struct Needs {
     pub copy: bool,
     /// The first of theirs in the order of the variants, so that one which only rides along is not counted.
     pub purpose: Purpose,
-    pub tag: u8,
     /// All are this node's own publishes.
     pub is_upload: bool,
     /// One of them [goes first](Urgency::First), so no window, pace or slowness holds it up.
@@ -54,7 +53,6 @@ impl Needs {
     fn and(self, other: Self) -> Self {
         Self {
             ack_within: self.ack_within.min(other.ack_within),
-            tag: self.tag.min(other.tag),
             request: self.request || other.request,
             is_relayed: self.is_relayed || other.is_relayed,
             copy: self.copy || other.copy,
