@@ -16,8 +16,10 @@ use crate::machine::LinkId;
 const SETTLING: Duration = Duration::from_secs(4);
 /// Cells whose first entry is tried in one tick.
 const PER_TICK: usize = 2;
-/// The time between trials in cells that have a good entry already.
-const LEISURE: Duration = Duration::from_secs(5);
+/// The time between trials in cells that have a good entry already: so long for each cell, and at least.
+/// In a large network most such entries wait for hours before they are needed.
+const LEISURE: Duration = Duration::from_secs(2);
+const LEAST_LEISURE: Duration = Duration::from_secs(5);
 /// One can fail through a keeper's fault.
 const TRIALS: u8 = 3;
 /// An answer takes less. Each further trial waits this much longer.
@@ -28,13 +30,16 @@ pub struct Vetting {
     next_at_leisure: Instant,
     /// Every entry has served or failed.
     done: bool,
-    /// None of the others is near its last trial. In a large network, trying all takes minutes.
+    /// None of the others is near its last trial. In a large network, trying all takes hours.
     is_calm: bool,
+    /// Some cell has yet to find its first good entry.
+    is_pressed: bool,
 }
 
 impl Vetting {
     pub fn new(now: Instant) -> Self {
-        Self { begins: now + SETTLING, next_at_leisure: now, done: false, is_calm: false }
+        let (done, is_calm, is_pressed) = Default::default();
+        Self { begins: now + SETTLING, next_at_leisure: now, done, is_calm, is_pressed }
     }
 
     /// Whether an entry may have failed since the last choice.
@@ -50,11 +55,12 @@ impl Vetting {
     /// Call at each tick. Returns the links to probe.
     pub fn choose(&mut self, cx: &Context, plan: &Plan) -> Vec<LinkId> {
         let now = cx.now.instant;
-        if self.done || now < self.begins {
+        let rests = self.is_calm && !self.is_pressed && now < self.next_at_leisure;
+        if self.done || rests || now < self.begins {
             return Vec::new();
         }
         let (mut first, mut second) = (Vec::new(), None);
-        (self.done, self.is_calm) = (true, true);
+        (self.done, self.is_calm, self.is_pressed) = (true, true, false);
         for cell in plan.far_cells() {
             let entries = || cx.links.seated_in(cell).filter(|(_, it)| it.is_ready() && it.member);
             let served = entries().filter(|(_, it)| cx.ledger.has_served(it.account)).count();
@@ -63,6 +69,7 @@ impl Vetting {
                 continue;
             }
             self.done = false;
+            self.is_pressed |= served == 0;
             self.is_calm &= open().all(|(_, it)| it.trials + 1 < TRIALS);
             let next = open().min_by_key(|(_, it)| it.trials).map(|(id, _)| id);
             match next.filter(|_| open().all(|(_, it)| !is_on_trial(now, it))) {
@@ -73,7 +80,9 @@ impl Vetting {
         first.sort_by_key(|&id| cx.links[id].trials);
         first.truncate(PER_TICK);
         if first.is_empty() && second.is_some() && self.next_at_leisure <= now {
-            self.next_at_leisure = now + LEISURE;
+            self.next_at_leisure = now + LEAST_LEISURE.max(LEISURE * plan.far_cells().count() as u32);
+            // This trial may be its last.
+            self.is_calm &= second.is_some_and(|id| cx.links[id].trials + 2 < TRIALS);
             first.extend(second);
         }
         first
