@@ -80,7 +80,8 @@ impl Vetting {
         first.sort_by_key(|&id| cx.links[id].trials);
         first.truncate(PER_TICK);
         if first.is_empty() && second.is_some() && self.next_at_leisure <= now {
-            self.next_at_leisure = now + LEAST_LEISURE.max(LEISURE * plan.far_cells().count() as u32);
+            self.next_at_leisure =
+                now + LEAST_LEISURE.max(LEISURE * plan.far_cells().count() as u32);
             // This trial may be its last.
             self.is_calm &= second.is_some_and(|id| cx.links[id].trials + 2 < TRIALS);
             first.extend(second);

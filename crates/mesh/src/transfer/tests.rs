@@ -8,6 +8,7 @@ use membership::mint::Mint;
 use super::ask::DEAD;
 use super::*;
 use crate::wire::frame::{Attempt, Grant, Path, Question, Read, Request, Target, Work};
+use crate::wire::frame::{Express, ReturnAddress};
 use crate::wire::grid::Cell;
 use crate::wire::proof::Proof;
 
@@ -43,6 +44,22 @@ fn node(number: u8) -> NodeId {
 
 fn proof(keeper: u8) -> Proof {
     [keeper; 16].into()
+}
+
+fn publish(origin: NodeId, path: Path, topic: u8) -> Request {
+    let target = |it| Target { keeper: Some((&node(it)).into()), lock: proof(it).lock() };
+    Request {
+        id: 0,
+        attempt: Attempt { view: View(0), nonce: [0; 8] },
+        path,
+        need: 3,
+        credential: None,
+        express: <_>::default(),
+        targets: (0..5).map(target).collect(),
+        work: Work::Store(
+            Record::decoy(TopicId([topic; 16]), origin, Stamp(1), 0, &[0; 99]).into(),
+        ),
+    }
 }
 
 impl Relay {
@@ -103,20 +120,7 @@ impl Relay {
     }
 
     fn request_by(&mut self, link: LinkId, path: Path, topic: u8) -> Vec<Sent> {
-        let origin = self.links[link].peer;
-        let target = |it| Target { keeper: Some((&node(it)).into()), lock: proof(it).lock() };
-        let request = Request {
-            id: 0,
-            attempt: Attempt { view: View(0), nonce: [0; 8] },
-            path,
-            need: 3,
-            credential: None,
-            express: <_>::default(),
-            targets: (0..5).map(target).collect(),
-            work: Work::Store(
-                Record::decoy(TopicId([topic; 16]), origin, Stamp(1), 0, &[0; 99]).into(),
-            ),
-        };
+        let request = publish(self.links[link].peer, path, topic);
         self.run(|transfer, net| transfer.handle_request(net, link, request))
     }
 
@@ -426,4 +430,26 @@ fn a_relay_with_a_queue_on_every_link_still_serves_each_member_now_and_then() {
     assert_eq!(relay.request(), [Ask(0)]);
     assert_eq!(relay.prove(0)[0], Done(0));
     assert_eq!(relay.request(), [Refused(0b11111, Refusal::RelayBusy)]);
+}
+
+#[test]
+fn proofs_go_straight_only_to_where_a_members_word_may_send_them() {
+    let at = |text: &str| text.parse::<SocketAddr>().unwrap();
+    let (own, other, inner) = (at("203.0.113.1:7"), at("203.0.113.2:7"), at("10.0.0.1:7"));
+    let account = Relay::new().links[ORIGIN].account;
+    let sent_to = |member, address, origin, express| {
+        let now = base::Now { instant: Instant(0), wall: Stamp(1) };
+        let link = Link { member, address, ..Link::new(now, node(8), account, own) };
+        let request = Request { express, ..publish(node(origin), Path::new(1, 2), 0) };
+        express::return_address(&link, &request).map(|it| it.address)
+    };
+    assert_eq!(sent_to(true, Some(own), 8, Express::Wanted), Some(own));
+    for (member, address, origin) in
+        [(false, Some(own), 8), (true, None, 8), (true, Some(other), 8), (true, Some(own), 7)]
+    {
+        assert_eq!(sent_to(member, address, origin, Express::Wanted), None);
+    }
+    let to = |address| Express::To(Box::new(ReturnAddress { address, id: 1 }));
+    assert_eq!(sent_to(true, None, 7, to(other)), Some(other));
+    assert_eq!([sent_to(false, None, 7, to(other)), sent_to(true, None, 7, to(inner))], [None; 2]);
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod callers;
 mod cuts;
+mod express;
 mod newcomers;
 mod old_disks;
 mod operators;
