@@ -49,7 +49,7 @@ pub enum Input {
         link: LinkId,
         overdue: bool,
     },
-    /// A relay has not acknowledged a publish in the time that a sound one takes. It may only be slow.
+    /// The peer has not acknowledged a publish in the time that a sound one takes. It may only be slow.
     Lagging {
         link: LinkId,
     },

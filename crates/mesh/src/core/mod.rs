@@ -258,7 +258,7 @@ impl Core {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
             }
             Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
-            Input::Lagging { link } => self.transfer.handle_lagging(link),
+            Input::Lagging { link } => self.on_lagging(link),
             Input::Overdue { link, overdue } => {
                 self.on_overdue(link, overdue);
                 self.overlay(|overlay, cx| match overdue {

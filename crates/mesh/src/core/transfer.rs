@@ -83,6 +83,11 @@ impl Core {
         transfer.handle_express(&mut net, proof);
     }
 
+    pub(super) fn on_lagging(&mut self, link: LinkId) {
+        let (transfer, mut net) = self.transfer();
+        transfer.handle_lagging(&mut net, link);
+    }
+
     pub(super) fn on_slow(&mut self, link: LinkId, delay: Duration) {
         let (transfer, net) = self.transfer();
         transfer.handle_slow(&net, link, delay);

@@ -250,16 +250,20 @@ impl Transfer {
         }
     }
 
-    /// The peer is slow to take publishes, so this node's own may be worth sending another way too.
-    pub fn handle_lagging(&mut self, id: LinkId) {
-        let is_held =
-            |it: &&Ask| it.link == id && !it.is_direct() && !it.kind.is_read && it.paid == 0;
-        for ask in self.asks.values().filter(is_held) {
-            if let Some(Job { asker: Asker::Own(ticket), over: false, .. }) =
-                self.jobs.get(&ask.job)
-            {
-                let lagging = Outcome::Lagging { relay: id, slots: ask.slots(u8::MAX) };
-                self.actions.push_back(Action::Outcome(*ticket, lagging));
+    /// The peer is slow to take publishes. A spare can stand in for a keeper, and this node's own may be
+    /// worth sending by another relay too.
+    pub fn handle_lagging(&mut self, net: &mut Net, id: LinkId) {
+        let held =
+            self.asks.values().filter(|it| it.link == id && !it.kind.is_read && it.paid == 0);
+        let held = held.map(|ask| (ask.job, ask.slots(u8::MAX), ask.is_direct()));
+        for (number, slots, is_direct) in held.collect::<Vec<_>>() {
+            match self.jobs.get(&number) {
+                Some(job) if is_direct && job.is_hasty() => self.on_late(net, number, slots),
+                Some(Job { asker: Asker::Own(ticket), over: false, .. }) if !is_direct => {
+                    let lagging = Outcome::Lagging { relay: id, slots };
+                    self.actions.push_back(Action::Outcome(*ticket, lagging));
+                }
+                _ => {}
             }
         }
     }

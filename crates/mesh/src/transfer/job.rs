@@ -81,7 +81,7 @@ impl Job {
 
     /// Whether it waits only the usual time, however slow its keepers are known to be. That is while
     /// a spare can do as well, which for a read's sender none can.
-    fn is_hasty(&self) -> bool {
+    pub fn is_hasty(&self) -> bool {
         self.idle != 0 && self.relay.is_none() && !self.order.work.is_read() && !self.is_patient
     }
 

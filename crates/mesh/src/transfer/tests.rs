@@ -171,6 +171,16 @@ fn a_late_keeper_gives_way_to_a_spare_at_the_relays_own_cost() {
 }
 
 #[test]
+fn a_keeper_that_lags_gives_way_at_once_and_so_does_its_spare() {
+    let mut relay = Relay::new();
+    relay.request();
+    let lags = [2, 2, 4, 5].map(|link| relay.run(|it, net| it.handle_lagging(net, LinkId(link))));
+    assert_eq!(lags, [vec![Ask(3)], vec![], vec![Ask(4)], vec![]]);
+    assert_eq!([0, 2].map(|keeper| relay.prove(keeper)), [[], []]);
+    assert_eq!(relay.prove(1), [Done(0), Done(2), Done(1)]);
+}
+
+#[test]
 fn a_keeper_is_asked_last_until_it_answers_again() {
     let mut relay = Relay::new();
     relay.request();

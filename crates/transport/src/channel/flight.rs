@@ -61,6 +61,11 @@ pub struct Sent {
 }
 
 impl Sent {
+    /// Whether its acknowledgement was to come with its answer.
+    pub fn waits_for_its_answer(&self) -> bool {
+        matches!(self.timing, Some(Timing::WithAnswer(_)))
+    }
+
     /// When it is sent again at the latest.
     fn last_call(&self) -> Option<Instant> {
         self.stamp.filter(|_| self.needs.is_first).map(|stamp| stamp + FIRST_TIMEOUT)

@@ -364,6 +364,10 @@ impl Channel {
             let is_publish = needs.purpose == Purpose::Publish;
             let wait = if is_publish { node.wait_for_proofs(stamp) } else { Duration::ZERO };
             let wants_watch = is_publish && needs.is_relayed && may_watch;
+            if is_publish && needs.request && !needs.is_relayed && may_watch {
+                // Its proof is the acknowledgement, so this costs no packet.
+                self.watch.add(stamp, self.trip.usual(node) + ACK_DELAY);
+            }
             let is_granted =
                 (needs.copy && may_add || wants_watch) && node.grant_packet(stamp, is_peer_busy);
             let deserving = is_granted && may_add;
@@ -450,7 +454,7 @@ impl Channel {
         self.flight.on_ack(ack, |sent| {
             resends = resends.max(Some(sent.resends));
             self.clean_segments = self.clean_segments.saturating_add((!sent.needs.copy).into());
-            awaits_proof |= sent.needs.request && sent.needs.purpose == Purpose::Publish;
+            awaits_proof |= sent.waits_for_its_answer() && sent.needs.purpose == Purpose::Publish;
         })?;
         // A busy link's losses may be of its own making, and its window mends those.
         if let Some((resends, voice)) = resends.zip(self.voice).filter(|_| before <= MAX_UNASKED) {
@@ -599,7 +603,7 @@ impl Channel {
         self.overdue
     }
 
-    /// Whether a relay has just become [late in taking a publish](watch). Ask after each timer.
+    /// Whether the peer has just become [late in taking a publish](watch). Ask after each timer.
     pub fn take_lag(&mut self, now: Instant) -> bool {
         self.watch.take_lag(now)
     }

@@ -254,6 +254,22 @@ fn only_a_relay_that_is_slower_than_a_sound_one_lags() {
 }
 
 #[test]
+fn a_keeper_lags_by_its_own_round_trip_and_not_for_a_slow_disk() {
+    let publish = Handling { purpose: Purpose::Publish, ..request() };
+    let mut pair = Pair { jitter_us: 2500, ..Pair::new(|_| false) };
+    for number in 0..20 {
+        pair.send(0, publish, number, 300);
+        pair.run(1000 * MS);
+    }
+    let sent = pair.now;
+    pair.one_way = 60 * MS;
+    pair.send(0, publish, 20, 300);
+    pair.run(1000 * MS);
+    let [lag] = pair.ends[0].lags[..] else { panic!("{:?}", pair.ends[0].lags) };
+    assert!((lag - sent).abs_diff(78 * MS) < 2 * MS, "{:?}", lag - sent);
+}
+
+#[test]
 fn a_stream_shares_packets_and_acknowledgements() {
     let mut pair = Pair::new(|_| false);
     for number in 0..250 {

@@ -1,7 +1,7 @@
-//! Finds a relay that is slow to take a publish, in time for another to be asked.
+//! Finds a relay or keeper that is slow to take a publish, in time for another to be asked.
 //!
-//! Most links are used too seldom to know that beforehand, and the answer is a round trip further
-//! off than the acknowledgement. Unlike a timeout, this makes no allowance for the link's slowness.
+//! Most links are used too seldom to know that beforehand. Unlike a timeout, this makes no allowance
+//! for the link's slowness, and unlike the core's timers, none for the node's other slow peers.
 
 use std::time::Duration;
 
