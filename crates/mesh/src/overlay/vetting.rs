@@ -18,7 +18,7 @@ const SETTLING: Duration = Duration::from_secs(4);
 const PER_TICK: usize = 2;
 /// The time between trials in cells that have a good entry already: so long for each cell, and at least.
 /// In a large network most such entries wait for hours before they are needed.
-const LEISURE: Duration = Duration::from_secs(2);
+const LEISURE: Duration = Duration::from_secs(1);
 const LEAST_LEISURE: Duration = Duration::from_secs(5);
 /// One can fail through a keeper's fault.
 const TRIALS: u8 = 3;
@@ -30,7 +30,7 @@ pub struct Vetting {
     next_at_leisure: Instant,
     /// Every entry has served or failed.
     done: bool,
-    /// None of the others is near its last trial. In a large network, trying all takes hours.
+    /// None of the others is near its last trial. In a large network, trying all takes an hour.
     is_calm: bool,
     /// Some cell has yet to find its first good entry.
     is_pressed: bool,

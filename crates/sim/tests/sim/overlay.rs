@@ -124,8 +124,10 @@ fn no_publish_takes_a_third_hop_even_at_the_edge_of_a_cell() {
         world.send(node, &topic(number), b"hello");
     }
     world.run_for(SECOND);
-    let taken =
-        |heard: &sim::Heard| ((heard.at - began).as_millis() / wires.rtt.as_millis()) as u64;
+    // It takes half a round trip for each hop, and one more for the proofs to come straight back.
+    let taken = |heard: &sim::Heard| {
+        (2 * (heard.at - began).as_millis() / wires.rtt.as_millis()) as u64 - 1
+    };
     let taken: Vec<_> = world.replies().iter().map(taken).collect();
     assert_eq!((taken.len(), taken.iter().max()), (nodes.len(), Some(&2)));
     let counted: u64 = world.statuses(&nodes).iter().map(|it| it.counters.publish_hops).sum();

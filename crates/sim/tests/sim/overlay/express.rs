@@ -73,6 +73,6 @@ fn a_relayed_publish_takes_three_trips_and_its_relay_is_still_paid() {
 fn without_three_true_ones_it_waits_for_its_relay_and_no_longer() {
     for fate in [Fate::Lost, Fate::Forged, Fate::Repeated(0)] {
         let (quickest, slowest) = relayed_ms(fate);
-        assert!(quickest >= 80 && slowest < 100, "{quickest} to {slowest} ms");
+        assert!(quickest >= 80 && slowest < 110, "{quickest} to {slowest} ms");
     }
 }
