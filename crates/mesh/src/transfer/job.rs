@@ -301,8 +301,13 @@ impl Transfer {
         let chosen = &idle[..short.min(idle.len())];
         let far = chosen.iter().any(|leg| leg.keeper != me && link_to(leg).is_none());
         let blocked: ArrayVec<_, GROUP> = idle.iter().map(blocked).collect();
+        // A dead link lasts for seconds, in which a neighbour's probes would all fail.
+        let is_severed = || {
+            chosen.iter().all(|leg| link_to(leg).is_some_and(|it| self.is_stalled(it)))
+                && self.reaches_no_keeper(net, job)
+        };
 
-        let relay = if far && job.relay.is_none() {
+        let relay = if job.relay.is_none() && (far || is_severed()) {
             self.relay_for(net, number, chosen, &ways)
         } else {
             None

@@ -6,6 +6,7 @@ use base::{Instant, NodeId, Refusal};
 use ledger::Ledger;
 
 use super::credit::Kind;
+use super::job::Job;
 use super::peer::Peer;
 use super::{Leg, Net, Transfer, Ways, Word};
 use crate::link::{Link, Links};
@@ -135,14 +136,22 @@ impl Transfer {
     fn detour(&mut self, net: &Net, number: u64, ways: &Ways) -> Option<(LinkId, u8)> {
         let job = &self.jobs[&number];
         let (position, is_read) = (job.order.work.topic().prefix(), job.order.work.is_read());
-        let is_in_reach = |id: &NodeId| *id == self.id || net.links.ready_to(id).is_some();
-        if job.bill().is_none() || net.directory.group(position).keepers.iter().any(is_in_reach) {
+        if !self.reaches_no_keeper(net, job) {
             return None;
         }
         // No hop could pay for a read that has gone through its own origin.
         let may_return = !is_read;
         self.next_hop(net, position, ways.relays, &ways.avoid)
             .or_else(|| may_return.then(|| self.next_hop(net, position, ways.relays, &[]))?)
+    }
+
+    /// Whether it is a neighbour's job, and our link to each of its group is gone or has stalled.
+    pub(super) fn reaches_no_keeper(&self, net: &Net, job: &Job) -> bool {
+        let is_in_reach = |id: &NodeId| {
+            *id == self.id || net.links.ready_to(id).is_some_and(|it| !self.is_stalled(it.0))
+        };
+        let keepers = &net.directory.group(job.order.work.topic().prefix()).keepers;
+        job.bill().is_some() && !keepers.iter().any(is_in_reach)
     }
 
     /// Whether we ought to have links to a job's keepers, so that one without is down.
