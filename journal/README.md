@@ -23,6 +23,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Two hops on many silent links, and not three on few](two-hops.md)
 - [The hop next to the keepers turns to a spare](the-relay-turns-to-a-spare.md)
 - [A publish asks three keepers, not four](copies-and-reads.md)
+- [Proofs go straight to the origin, and where the packets go](proofs-go-straight-to-the-origin.md)
 - [Publishes with the same keepers share a request](bundles.md)
 - [Entries are tested before a user needs them](vetting-entries.md)
 - [Nearby stores keep a node's list of partners](found-after-a-start.md)
