@@ -28,7 +28,7 @@ The ledger is as it was: only the proof that comes through the relay is owed for
 | before | 99, 211 | 191 | 121 | 21%; 472 |
 | all three | **77, 176** | **157** | 119 | 26%; 292 |
 
-Of the second and third runs only the busiest origin's machine was kept. It was 95% to 99% busy, stolen time included, in nearly all the seconds in which its gate refused.
+Of the second and third runs only the busiest origin's machine was kept. It was 90% to 99% busy, stolen time included, whenever its gate refused.
 **The median gains 22 ms for sure. The p99 of all follows which hosts pause,** and two runs cannot size its gain. The full size was not run.
 
 ## Each change by itself
