@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use base::Map;
-use chat_store::timeline::Kept;
+use chat_store::timeline::{Kept, Reactions};
 use rooms::text::{self, Mention};
-use rooms::{AccountId, Number, RecordId};
+use rooms::{Number, RecordId};
 use serde::{Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -36,10 +36,16 @@ struct Forms {
     /// Its room's last number, revision and change. It holds while these stay.
     state: (Number, u64, Option<Number>),
     mentions: BTreeSet<Mention>,
-    /// Each of them sees their own reactions marked.
-    reactors: Vec<AccountId>,
-    /// For one whom it may mention and does not, for one whom it does, and for its author.
-    forms: [Option<Option<Encoded>>; 3],
+    reactions: Reactions,
+    forms: Vec<(Reader, Option<Encoded>)>,
+}
+
+/// All that a post's encoding has of who reads it.
+#[derive(PartialEq)]
+struct Reader {
+    is_mentioned: bool,
+    /// Their own reactions are marked.
+    emoji: Vec<String>,
 }
 
 impl Encoded {
@@ -94,24 +100,21 @@ impl Encodings {
         if self.by_number.get(&kept.number).is_none_or(|it| it.state != state) {
             let text = if message == post.id { view.timeline.text(kept)?.0 } else { None };
             let mentions = text::mentions(&post.body.content, &text.unwrap_or_default());
-            let reactors =
-                view.timeline.reactions(kept.room, message)?.iter().map(|it| it.1).collect();
-            self.by_number.insert(
-                kept.number,
-                Forms { state, mentions, reactors, forms: Default::default() },
-            );
+            let reactions = view.timeline.reactions(kept.room, message)?;
+            let forms = Forms { state, mentions, reactions, forms: Vec::new() };
+            self.by_number.insert(kept.number, forms);
         }
-        let Forms { mentions, reactors, forms, .. } = &mut self.by_number[&kept.number];
-        let form = match mentions.is_empty() {
-            _ if reactors.contains(&me) => return encode(),
-            true => 0,
-            false if post.author == me => 2,
-            false => usize::from(view.answers_to_any(kept, mentions)),
+        let Forms { mentions, reactions, forms, .. } = &mut self.by_number[&kept.number];
+        let reader = Reader {
+            is_mentioned: view.is_called_by(kept, mentions),
+            emoji: reactions.iter().filter(|it| it.1 == me).map(|it| it.0.clone()).collect(),
         };
-        if forms[form].is_none() {
-            let encoded = forms[form].insert(encode()?);
-            self.bytes += size_of::<Forms>() + encoded.as_ref().map_or(0, |it| it.json.get().len());
+        if let Some((_, encoded)) = forms.iter().find(|it| it.0 == reader) {
+            return Ok(encoded.clone());
         }
-        Ok(forms[form].clone().flatten())
+        let encoded = encode()?;
+        self.bytes += size_of::<Forms>() + encoded.as_ref().map_or(0, |it| it.json.get().len());
+        forms.push((reader, encoded.clone()));
+        Ok(encoded)
     }
 }

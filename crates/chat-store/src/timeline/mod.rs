@@ -45,7 +45,7 @@ pub use amendments::Outlived;
 pub use index::{ALWAYS, Aliases, Query};
 pub use labels::Part;
 pub use lookup::{Lookup, Places};
-pub use reading::Direction;
+pub use reading::{Direction, Reactions};
 pub use rows::Damaged;
 
 use super::database::{Database, integer};

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
@@ -32,6 +33,9 @@ pub enum Direction {
 
 /// A post's number, its room and its [row](Timeline::row).
 pub type Numbered = (Number, RoomId, i64);
+
+/// Each reaction to a message that holds: its emoji, its author and its [row](Timeline::row), by emoji.
+pub type Reactions = Arc<[(String, AccountId, i64)]>;
 
 impl Timeline {
     /// Whether or not it is shown.
@@ -288,19 +292,16 @@ impl Timeline {
         Ok((text, edit.is_some()))
     }
 
-    /// Each reaction to `message` that holds: its emoji, its author and its [row](Self::row), by emoji.
-    pub fn reactions(
-        &self,
-        room: RoomId,
-        message: RecordId,
-    ) -> Result<Vec<(String, AccountId, i64)>> {
+    pub fn reactions(&self, room: RoomId, message: RecordId) -> Result<Reactions> {
         if self.is_plain(room, message) {
-            return Ok(Vec::new());
+            return Ok(Reactions::default());
         }
         let sql = "SELECT emoji, author, rowid FROM posts INDEXED BY standing
             WHERE room = ? AND target = ? AND emoji IS NOT NULL AND stands = 1 ORDER BY emoji";
-        self.rows(room).all(sql, (self.room(room).key, message.0.0), |row| {
-            Ok((row.get(0)?, AccountId(NodeId(row.get(1)?)), row.get(2)?))
+        self.recent.reactions(room, message, || {
+            self.rows(room).all(sql, (self.room(room).key, message.0.0), |row| {
+                Ok((row.get(0)?, AccountId(NodeId(row.get(1)?)), row.get(2)?))
+            })
         })
     }
 

@@ -3,19 +3,23 @@
 //! A room's *tail* has every post that has had a number since the tail began. It counts only while the room has
 //! changed in no other way, so whatever else gives out a number or makes a revision ends it.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
+use anyhow::Result;
 use base::Hasher;
 use rooms::text::Mention;
-use rooms::{Number, Position, RecordId, RoomId};
+use rooms::{AccountId, Number, Position, RecordId, RoomId};
 
-use super::{Kept, Room, Timeline};
+use super::{Kept, Reactions, Room, Timeline};
 
 /// Of all rooms, and of one.
 const MAX_BYTES: usize = 16 << 20;
 const MAX_POSTS: usize = 512;
 /// Roughly the memory that a post takes, beside its bytes and its text.
 const A_POST: usize = 512;
+/// The lists of reactions start afresh once so many have been read.
+const MAX_REACTIONS: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Recent {
@@ -24,6 +28,9 @@ pub(super) struct Recent {
     /// The oldest first, each with its bytes. Some may have gone already.
     order: VecDeque<(RoomId, RecordId, Number, usize)>,
     bytes: usize,
+    /// Of messages that have been asked about. Each new reaction is told with all the others.
+    reactions: RefCell<HashMap<RoomId, HashMap<RecordId, Reactions, Hasher>, Hasher>>,
+    reactions_read: Cell<usize>,
 }
 
 struct Tail {
@@ -47,6 +54,33 @@ pub(super) struct Post {
 impl Recent {
     pub fn forget(&mut self, room: RoomId) {
         self.tails.remove(&room);
+        self.reactions.get_mut().remove(&room);
+    }
+
+    pub fn reactions(
+        &self,
+        room: RoomId,
+        message: RecordId,
+        read: impl FnOnce() -> Result<Vec<(String, AccountId, i64)>>,
+    ) -> Result<Reactions> {
+        let mut rooms = self.reactions.borrow_mut();
+        if let Some(known) = rooms.get(&room).and_then(|it| it.get(&message)) {
+            return Ok(known.clone());
+        }
+        if self.reactions_read.get() > MAX_REACTIONS {
+            self.reactions_read.set(0);
+            rooms.clear();
+        }
+        let all = Reactions::from(read()?);
+        if !all.is_empty() {
+            self.reactions_read.update(|it| it + all.len());
+            rooms.entry(room).or_default().insert(message, all.clone());
+        }
+        Ok(all)
+    }
+
+    pub fn forget_reactions(&mut self, room: RoomId, message: RecordId) {
+        self.reactions.get_mut().get_mut(&room).map(|it| it.remove(&message));
     }
 }
 
@@ -80,7 +114,7 @@ impl Timeline {
         mentions: BTreeSet<Mention>,
         is_amended: bool,
     ) {
-        let (room, Recent { tails, numbers, order, bytes }) =
+        let (room, Recent { tails, numbers, order, bytes, .. }) =
             (self.room(kept.room), &mut self.recent);
         let start = || Tail {
             after: (before.number, before.end),
@@ -193,7 +227,7 @@ mod tests {
     use base::NodeId;
     use clock::Clock;
     use rooms::record::Content;
-    use rooms::{AccountId, Message, Scope};
+    use rooms::{Message, Scope};
 
     use super::super::tests::{HOUR, ROOM, edit, open, post};
     use super::super::{ALWAYS, FILE, Query};

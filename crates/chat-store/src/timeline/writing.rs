@@ -289,6 +289,7 @@ impl Timeline {
         if before == after {
             return Ok(false);
         }
+        self.recent.forget_reactions(room, about.message);
         for (row, stands) in [(before, false), (after, true)] {
             self.database.write("UPDATE posts SET stands = ? WHERE rowid = ?", (stands, row))?;
         }

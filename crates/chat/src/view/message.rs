@@ -61,18 +61,22 @@ impl View<'_> {
     }
 
     fn is_called(&self, kept: &Kept, text: &str) -> bool {
+        self.is_called_by(kept, &text::mentions(&kept.message.post.body.content, text))
+    }
+
+    /// Whether a message's `mentions` mean the account, unless it is folded.
+    pub fn is_called_by(&self, kept: &Kept, mentions: &BTreeSet<Mention>) -> bool {
         let post = &kept.message.post;
-        let mentions = text::mentions(&post.body.content, text);
         if mentions.is_empty() || post.author == self.asker.account {
             return false;
         }
-        self.answers_to_any(kept, &mentions)
+        self.answers_to_any(kept, mentions)
             || mentions.contains(&text::Mention::everybody())
                 && self.community(kept.room).is_some_and(|it| it.0.is_by_moderator(post))
     }
 
     /// Whether one of a message's `mentions` names the account.
-    pub fn answers_to_any(&self, kept: &Kept, mentions: &BTreeSet<Mention>) -> bool {
+    fn answers_to_any(&self, kept: &Kept, mentions: &BTreeSet<Mention>) -> bool {
         let at = kept.position.unwrap_or(Position::at(kept.message.sent_at));
         let aliases = self.aliases();
         mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
@@ -107,16 +111,17 @@ impl View<'_> {
     }
 
     pub fn reactions(&self, room: RoomId, id: RecordId) -> Result<Vec<Reaction>> {
-        let mut all = self.timeline.reactions(room, id)?;
-        all.retain(|(_, author, _)| !self.account().ignored.contains(author));
+        let (all, ignored) = (self.timeline.reactions(room, id)?, &self.account().ignored);
+        let all = Vec::from_iter(all.iter().filter(|(_, author, _)| !ignored.contains(author)));
         let mut groups: Vec<_> = all.chunk_by(|a, b| a.0 == b.0).collect();
-        let is_mine = |group: &[(_, _, _)]| group.iter().any(|it| it.1 == self.asker.account);
-        groups.sort_by_key(|group| std::cmp::Reverse((is_mine(group), group.len())));
+        let is_mine = |group: &[&(_, _, _)]| group.iter().any(|it| it.1 == self.asker.account);
+        groups.sort_by_cached_key(|group| std::cmp::Reverse((is_mine(group), group.len())));
         groups.truncate(MAX_EMOJI);
         // The first that came stays first, so that a button does not move away as it is pressed.
-        groups.sort_by_key(|group| group.iter().map(|(.., row)| *row).min());
-        let reaction = |group: &[(String, _, i64)]| {
-            let name = |it: &(_, _, i64)| Ok(self.timeline.row(room, it.2)?.message.post.body.name);
+        groups.sort_by_cached_key(|group| group.iter().map(|(.., row)| *row).min());
+        let reaction = |group: &[&(String, _, i64)]| {
+            let name =
+                |it: &&(_, _, i64)| Ok(self.timeline.row(room, it.2)?.message.post.body.name);
             let names = group.iter().take(MAX_NAMES).map(name).collect::<Result<_>>()?;
             Ok(Reaction {
                 emoji: group[0].0.clone(),
