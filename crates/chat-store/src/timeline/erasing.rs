@@ -14,10 +14,10 @@ use super::{Kept, Timeline};
 
 /// So many edits are erased at a time.
 const A_PART: usize = 16;
-/// The index drops words only as it is written anew, which it is in parts of so many pages. Each holds up a round.
-const PAGES: i64 = 16;
+/// The index drops words only as it is written anew, which it is in parts of so many pages.
+const PAGES: i64 = 64;
 /// Afterwards it is left alone for so long for each part, so that this averages 64 KiB/s at most.
-const REST: Duration = Duration::from_secs(1);
+const REST: Duration = Duration::from_secs(4);
 /// The least time between two tries to empty the log.
 const PAUSE: Duration = Duration::from_secs(2);
 /// In the index's own table, rows from this id on list the deleted rows whose words it still has.
