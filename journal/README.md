@@ -342,6 +342,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A community is one room, whose rules fold messages and void none](communities.md)
 - [Rooms converge without an agreed order](rooms-without-an-order.md)
 - [Rooms push their updates, and keep their tails in memory](fast-rooms.md)
+- [Rooms on a node that has grown](rooms-that-grow.md)
 - [One key follows many leaves](one-key-for-many-leaves.md)
 - [Why rooms do not use p2panda](rooms-trying-p2panda.md)
 - [Copies of a room's key are repeatable, by a published construction](rooms-review-of-key-copies.md)

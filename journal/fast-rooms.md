@@ -66,7 +66,7 @@ The next step is more threads. Encoding frames and committing could each leave t
 | now | 700 | **128, 227, 3,141** | 0 | 2.1 to 2.4 |
 | | 1,000 | 356, 1,468, 6,624 | 0 | 1.7 to 1.9 |
 
-So more cores do not help, since the one thread takes 0.4 ms or more a message. **It slowed from run to run,** and a start grew from 7 to 36 s. A fuller `rooms.db` is the first suspect.
+So more cores do not help, since the one thread takes 0.4 ms or more a message. **It slowed from run to run,** and a start grew from 7 to 36 s. [The sequel](rooms-that-grow.md) has why.
 
 ## Beside others
 
