@@ -12,7 +12,8 @@ use base::{Instant, Key, Map, Record, Refusal, Set, Stamp, TopicId};
 use membership::View;
 use store::{Answer, Came, Direction, Entry, Had, Query, Scan, StoreError};
 
-use self::tail::{FEWEST, REACH, Stretch, Tail};
+pub use self::tail::REACH;
+use self::tail::{FEWEST, Stretch, Tail};
 use super::host::{Action, Cx};
 use super::sink::Sink;
 use crate::link::LOCAL;

@@ -9,16 +9,17 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Set, Stamp};
 use membership::Group;
-use store::{REARRIVAL, is_echo, retry_of};
+use store::{REARRIVAL, is_another_try, is_echo, retry_of};
 
 use super::suspicion::Lack;
 use crate::api::{Event, Reply};
 use crate::client::{Memory, Outset, read_quorum};
+use crate::streams::feed::REACH;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks, Name, Panel};
-use crate::wire::frame::{Position, Print, Report, Start};
+use crate::wire::frame::{MAX_ARRIVALS, Position, Print, Report, Start};
 
 /// A busy topic's witnesses have reported within this time.
 const MOMENT: Duration = Duration::from_secs(6);
@@ -142,7 +143,8 @@ impl Tally {
         if !doubtful.is_empty() {
             listed(true).for_each(|print| _ = doubtful.swap_remove(&print));
         }
-        let all = batch.reports.iter().flat_map(|report| &report.arrivals);
+        let unsure = batch.reports.iter().filter(|report| !self.misses_no_try(report));
+        let all = unsure.flat_map(|report| &report.arrivals);
         let echoed: Set<_> = all.filter(|it| is_echo(it.0)).map(|it| it.1).collect();
         for print in doubtful {
             let Some(Message { key, .. }) = batch.messages[&print] else { continue };
@@ -155,6 +157,14 @@ impl Tally {
             }
         }
         screened
+    }
+
+    /// Whether every try that its keeper has had is in `report`, or behind our mark. A feed's first
+    /// report is not so: it comes from the disk, which tells only each message's last arrival.
+    fn misses_no_try(&self, report: &Report) -> bool {
+        let may_be_first =
+            report.to - report.from >= REACH || report.arrivals.len() >= MAX_ARRIVALS;
+        !may_be_first && self.cursor.marks.get(report.keeper) >= Some(report.from)
     }
 
     /// Reports come from this group from now on.
@@ -223,6 +233,8 @@ impl Tally {
         let is_owed = || published > self.began && retry_of(published) != 0 && !self.given.has(key);
         match self.had.first(Print::of(key)).or_else(|| self.given.has(key).then(long_ago)) {
             Some(first) if published - first > REARRIVAL || is_owed() => Memory::Retried,
+            // Its sender cannot know of an echo, and so does not wait after one.
+            Some(first) if is_echo(first) && is_another_try(first, published) => Memory::Retried,
             Some(_) => Memory::Had,
             None => Memory::None,
         }
@@ -565,5 +577,32 @@ mod tests {
         };
         assert!(is_owed(1000, 1) && is_owed(1000, 2));
         assert!(!is_owed(1000, 0) && !is_owed(-1000, 1));
+    }
+
+    #[test]
+    fn an_echo_of_a_given_message_calls_for_a_read_only_in_a_feeds_first_report() {
+        let (keeper, message) = (NodeId([1; 32]), crate::streams::given::tests::message(1, 1));
+        let (print, at) = (Print::of(message.key), |s: u64| Stamp(s << 20));
+        let batch = |from, arrived| Opened {
+            reports: vec![Report {
+                keeper: keeper.into(),
+                from,
+                to: arrived,
+                arrivals: vec![(arrived, print)],
+                has_chapters: false,
+                signature: Signature([0; 64]),
+            }],
+            messages: [(print, Some(message.clone()))].into_iter().collect(),
+        };
+        for (from, outcome) in [(at(101), Ok(())), (at(60), Err(Gap::Certain))] {
+            let cursor =
+                Cursor::new(TopicId([0; 16]), Key::MIN, [(keeper, at(100))].into_iter().collect());
+            let mut tally = Tally::resume(cursor, 0, false);
+            assert_eq!(tally.take(Instant(0), &batch(at(100), at(101)), false), Ok(()));
+            let echo = batch(from, Stamp(at(115).0 + 0xA5));
+            assert_eq!(tally.take(Instant(0), &tally.screen(&echo), false), outcome);
+            assert_eq!(tally.take_events().0.len(), 1);
+            assert!(tally.recall(message.key, Stamp(at(116).0 + 3)) == Memory::Retried);
+        }
     }
 }
