@@ -47,6 +47,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A stream's next packet shows a loss, so acknowledgements can wait](who-shows-a-loss.md)
 - [Timeouts grow with the backlog that a peer states](lateness-makes-no-work.md)
 - [A saturated network must not drop its links](saturated-machines.md)
+- [A machine that drops packets backs off on all its links](a-machine-that-drops-packets.md)
 - [Each family has one voice in how late a node thinks it is](one-slow-peer.md)
 - [The handshake finds a link's packet size](a-narrow-loopback.md)
 - [A capped uplink uses no large packets](a-small-uplink-on-loopback.md)
