@@ -4,7 +4,7 @@ use mesh::{Call, Command, Input, Reply};
 use sim::{Blocks, Node, SHARED, World};
 
 use super::callbacks::keepers;
-use super::chat;
+use super::{chat, counting_scans};
 use crate::{SECOND, lossy, topic};
 
 const CALL: Call = Call { session: SHARED, number: 1 };
@@ -72,6 +72,25 @@ pub fn a_shared_stream_takes_no_copy_for_a_retry() {
 
 fn old_repeats(world: &mut World) -> usize {
     world.replies().iter().filter(|it| matches!(it.reply, Reply::Again { since: 1.., .. })).count()
+}
+
+#[test]
+fn the_echoes_that_follow_a_homes_empty_return_send_no_stream_to_history() {
+    let scans = [0, 1, 2].map(|rank| {
+        let (mut world, scans) = counting_scans(lossy(1, 5, 2));
+        let (reader, writer, home) = (world.relays()[0], world.relays()[1], keepers(&world)[rank]);
+        share(&mut world, reader);
+        chat(&mut world, &[writer], 20);
+        world.kill(home);
+        chat(&mut world, &[writer], 30);
+        let before = scans.of(topic(0).id());
+        world.swap_disk(home, sim::Disk::default());
+        world.start(home);
+        chat(&mut world, &[writer], 60);
+        scans.of(topic(0).id()) - before
+    });
+    println!("SCANS {scans:?}");
+    assert!(scans.iter().all(|&it| it <= 1), "{scans:?}");
 }
 
 #[test]
