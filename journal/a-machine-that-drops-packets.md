@@ -34,7 +34,8 @@ The backlog already lengthens timeouts, keeps links, merges deliveries, slows di
 
 **Longer timeouts alone were too weak.** Over half of the resends answer a reported gap, at once, and new segments never wait. Hence the pause.
 
-ALT
+With everything below too, one whole run at 5,000 acknowledged 94.7% and made all 97,819 deliveries, one of them only in the drain. Their p99 was 37 s, and the machine still sent 2,500 packets a second at the end.
+One run of `--faults --cells 32` on six cores had 1.1% fail with a quorum, a delivery p99 of 16 s, and 185 packets a publish against 111. That is within the spread of earlier builds.
 
 ## What else kept it full
 
@@ -43,7 +44,7 @@ With the links saved, the healthy machines still made 100 reads a second that ne
 - The hold for order read to prove its case. It [no longer does](the-root-keeps-time.md).
 - **Each failed publish had its topic's whole crowd read.** Keepers [echo](a-copy-is-no-news.md#a-home-that-returns-empty) a copy that cannot settle, some 13 s later, and an echo may hide a retry. So every subscriber swept, and asked for dates.
   But a running feed reports every try. Only a feed's first report, which comes from the disk, can hide one. An echo of a given message now calls for a read only there.
-  ECHO
+  In the simulator, a home's empty return now costs a subscriber one read, where it cost five or six. Its gain on real processes was not measured alone.
 
 A first report is known by reaching 40 s back. That of a keeper which has caught up more recently does not, so it could hide a retry from a user who joined a shared stream in between. Every other holder would have to hide it too.
 
