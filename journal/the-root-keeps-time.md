@@ -27,7 +27,7 @@ A sink could already poll its source, and the poll went up to the root. Now a *p
 | Where to? | Another home, and never back to the last store that it left. | Through a relay it would come to the first home again, and be sent to the same child. |
 | What proves that nothing precedes a held message? | The stream's marks, once they cover the time by which its predecessors were settled. | [We had turned that down](the-origin-says-what-has-failed.md#options), since witnesses report every 10 s and chapters have no common mark. An inquiry ends the first, and each part proves the time by its own marks. |
 | How is a mark dated? | By the quickest report. The held message's own is among them, so a late feed makes no proof early. A chapter's is dated by a read, since the message may have come another way. | The wall clocks may be wrong, and a nonce in reports would cost a round for each subscriber. |
-| What if no reports come? | After two inquiries it reads, within the budget for checks. So it does beside a root of 0.4.0, unless the topic is busy enough for its routine reports. | Order's own two budgets, their graded refunds, the stagger and the proof by 30 s of silence are deleted. |
+| What if no reports come? | After two or three inquiries it reads, and under strain after 8 s. So it does beside a root of 0.4.0, unless the topic is busy enough for its routine reports. | Order's own two budgets, their graded refunds, the stagger and the proof by 30 s of silence are deleted. |
 | Does a held sender interrupt the stream? | Only from 3 s after its predecessor must have been answered. | Any refused publish with a successor told a whole crowd that keepers were out of reach. |
 
 Keepers' clocks are taken to agree within 0.5 s, beyond what their reports show. A message that was acknowledged, and missed by the root and by its feed, could be passed if they do not.
@@ -43,6 +43,11 @@ Keepers' clocks are taken to agree within 0.5 s, beyond what their reports show.
 | 4,000 nodes: delivery p99; packets a publish | 1,520 ms; 120.4 | 1,064 ms; 120.7 |
 
 **The target of 600 ms is missed.** Neither run has a machine that loses most of its packets, as the full size had. In the simulator, a crowd leaves any store that falls silent within 5 s.
+
+`slow_machines.py 0-5 workloads/harborline.toml --faults --cells 32` ran once, with that hour's changes to links. In calm the delivery p99 was 376 ms. With the faults it was 12.6 s, all deliveries came, and 0.76% of the others' requests failed with a quorum.
+
+**The first form starved, as the last budget had.** Its read came only out of the budget for checks. After keepers restarted, a model's outside check had streams of a node with 37 topics stay interrupted to the end of two runs in three.
+Their reports proved nothing until they had read, and we did not trace why. The read is now certain. The same check found a failed publish twice in one merged page.
 
 ## Swaps that the changed seeds showed
 

@@ -154,12 +154,16 @@ impl Recall {
         };
         let mut due: Vec<_> = found.iter().filter(is_within).cloned().collect();
         due.sort_by_key(|it| it.key);
+        let ids: Set<_> = found.iter().map(|it| it.key.id).collect();
         let (mut due, mut all) = (due.into_iter().peekable(), Vec::new());
         for (message, cursor) in unread.messages.into_iter().zip(unread.cursors) {
             while let Some(passed) = due.next_if(|it| it.key <= message.key) {
                 all.push((passed, None));
             }
-            all.push((message, Some(cursor)));
+            // A failed publish that few keepers have may be late for the second place too.
+            if !ids.contains(&message.key.id) {
+                all.push((message, Some(cursor)));
+            }
         }
         all.extend(due.map(|it| (it, None)));
         let (mut messages, places): (Vec<_>, Vec<_>) = all.into_iter().unzip();

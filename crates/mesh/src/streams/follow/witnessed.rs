@@ -16,9 +16,11 @@ use crate::streams::sighting::Sighting;
 const SKEW: Duration = Duration::from_millis(500);
 /// A keeper's report reaches so near to the present, with some to spare.
 const SETTLING: Duration = Duration::from_millis(300);
-/// Between inquiries. After so many have failed, it reads.
+/// Between inquiries.
 const PAUSE: Duration = Duration::from_secs(1);
-const INQUIRIES: u8 = 2;
+/// After so many inquiries in vain it reads: if the budget allows, and then unless the node is strained.
+/// At its deadline it reads whatever holds, since marks that have lost their keepers mend only so.
+const INQUIRIES: (u8, u8) = (2, 3);
 /// Between reads, while too few keepers answer for their reports to show anything.
 const REST: Duration = Duration::from_secs(2);
 /// A report that is so far ahead of the clock shows that this has stepped.
@@ -73,12 +75,10 @@ impl Follower {
         let (is_unsure, is_rested) = (self.watch.is_unsure, cx.now - self.checked >= REST);
         if is_live && !lacks_reports && !is_unsure && self.has_all_through(cx.now, it.through) {
             cx.out.reply(self.call, Reply::CaughtUp(Ok(())));
-        } else if it.deadline <= cx.now {
-            cx.out.reply(self.call, Reply::CaughtUp(Err(self.delay())));
-        } else if is_live
-            && (lacks_reports
-                || is_unsure && is_rested
-                || is_due && it.inquiries >= INQUIRIES && cx.may_check(self.source))
+        } else if it.deadline <= cx.now
+            || is_live && (lacks_reports || is_unsure && is_rested)
+            || is_due && it.inquiries >= INQUIRIES.1 && !cx.is_strained()
+            || is_due && it.inquiries >= INQUIRIES.0 && cx.may_check(self.source)
         {
             self.checked = cx.now;
             self.catch_up(cx, queue, true);

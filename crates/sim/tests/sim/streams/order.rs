@@ -666,6 +666,33 @@ fn predecessors_that_are_merely_late_cost_a_node_hardly_any_reads() {
     assert!(reads.load(Relaxed) <= 5 * 20, "{reads:?} requests for 300 late messages");
 }
 
+/// Answers no inquiry, as a store of release 0.4.0.
+struct Unheeding;
+
+impl Filter for Unheeding {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if !matches!(input, Input::Frame { frame: Frame::Poll { prompt: true, .. }, .. }) {
+            pass.inward(input);
+        }
+    }
+}
+
+#[test]
+fn many_streams_whose_reports_prove_nothing_do_not_wait_for_each_others_reads() {
+    let mut world = World::new(Settings::default());
+    for store in world.stores() {
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Unheeding);
+        world.set_build(store, Arc::new(build));
+    }
+    let (mut world, _, reads) = watched_stream_in(world);
+    let streams = many_streams(&mut world, &reads);
+    for _ in 0..3 {
+        overtake_in_each_topic(&mut world, 3600 * SECOND);
+        world.run_for(6 * SECOND);
+        assert!(streams.iter().all(|it| world.events(*it).len() == 1), "some are still held");
+    }
+}
+
 /// Takes each read so late while the flag is set.
 struct Busy(Arc<AtomicBool>, Vec<(Instant, Input)>, Duration);
 
