@@ -112,5 +112,5 @@ Siblings with 100,000 users who have no accounts yet (`tools.check.siblings BINA
 | a page just after that | 2.4; **78** | | | |
 
 - **The worst gap was a message with 500 reactions.** Each reaction read the whole list twice, and again for each reader who had reacted. Updates from the start took 47 to 118 ms in two runs, and take 4 to 5 since 2f1376ee, or 16 to 25 the first time.
-- **A page just after a large ban is still slow.** The guess was the index, which is written anew after a deletion. Parts a quarter as long (ad2cf67a) gave 78 ms for 77, and were taken back. It has not been profiled.
+- **A page just after a large ban is still slow.** The guess was the index, which is written anew after a deletion. Parts a quarter as long (ad2cf67a) gave 78 ms for 77, and were taken back. In one short profile the index's merges were a third. Another third was telling the reader's six IRC connections of 1,500 deletions, with a search for the replies to each.
 - The first counts look through a reader's mentions once for each channel, and took 53 ms before. A join looks at every member.
