@@ -90,6 +90,7 @@ Deliveries and full pages are bytes: a packet holds one or two records. Only few
 | a busy origin is not shed | refused on a full, paused machine | Its gate has learnt no usual load if the queue comes with the load's first seconds. In the worst run it refused nothing after 18 s. Leaving the node's own waits out of the gate's signal was not tried: they are also how it sees a full network. |
 | under 0.1% fail with a quorum; 1.2 times the packets; calm in 5 s | 1.6% to 3.5%; 1.3 to 1.6; over 15 s | [A returning machine's stores starve](what-a-fault-costs-the-others.md#what-is-left). Renewing entries only on use was not built: after a restart promises 2 and 3 need every partner with a checkpoint, which in time is all. |
 | promise 3 at the full size | 2 of 90,557 | Both lagging ends were on the one machine whose links had collapsed, with 51% stolen. |
+| all of `harborline-stress.toml` | not known | Six runs of 3b5018a5 and this build were to show whether [its fall from 67% to 58%](what-a-fault-costs-the-others.md#with-all-of-it) was chance. None gave figures, probably for a time limit of 130 s. |
 | a cold start in 60 s | 109 s | [Not tried again](silence-ends-a-generation.md#a-cold-start). |
 
 **Wrong guess.** That bare acknowledgements were waste. Over half of them are the only way to see a lone delivery's loss, or a dead source.
