@@ -37,7 +37,7 @@ Mending a group's tests left these behind, which are expected to fail too.
 |---|---|---|
 | 1 | `power_cut_takes_the_logs_end` | Not attempted. [On paper](a-second-look-at-known-losses.md#those-that-stay) it takes two syncs in a row for each publish. |
 | 2 | `…though_no_copy_has_arrived`, `…though_one_is_a_stranger`, `…its_disk_with_all_its_custodians`, `…wait_seconds_for_the_cpu` | Not attempted here. See [custodians](checkpoints-have-custodians.md). |
-| 3 | `a_slow_first_page…`, and two trials whose readers stay behind | [Four changes](the-origin-says-what-has-failed.md#readers-that-leave-with-their-first-page), of which two were kept. |
+| 3 | `a_slow_first_page…`, `…soon_after_each_slow_page…` | [Four changes](the-origin-says-what-has-failed.md#readers-that-leave-with-their-first-page), of which two were kept. |
 | 4 | `…not_repeated_though_the_root_is_down` | Not attempted. [On paper](the-origin-says-what-has-failed.md#repeats-after-a-keeper-fails) it would lose the retries of 0.4.0. |
 | 5 | `forgotten_log_revives_access --keyless --rolled-back` | Not attempted. Its files are those of an upgrade. |
 | 9 | `pages_have_no_hole_while_unknown_successors…`, `…do_not_repeat_a_whole_backlog` | Not attempted here. The second needs one keeper's word to be enough, which a liar could use to hide messages. |
@@ -46,9 +46,22 @@ Mending a group's tests left these behind, which are expected to fail too.
 
 ## Fresh seeds
 
+**The aim was 2,000 without a failure, and it is missed.** Each range is given with its last seed.
+
 | commit | seeds | failed |
 |---|---|---|
 | 156f5089 | 961: 88000000 to 88000060, and 88000100 to 88000999 | 88000012 |
+| bda6462f | 240: 88100000 to 88100239 | 88100202 |
+| bda6462f, trials of rooms | 120: 880000 to 880119 | none |
+| 1ae17828 | 480: 88200000 to 88200479 | 88200083, 88200251, 88200322, 88200337 |
+| 1ae17828, `--chatty` | 60: 88300000 to 88300059 | 88300008, 88300029, 88300032, 88300039 |
 
-In 88000012 a stream's wide page was refused as `TooHot`, 10.5 s after all nodes had been short of CPU, where the trials allow 10 s. That is the known issue of an overload which outlasts its load, and it was not traced further.
-It has no test of its own, since each change to the core moves a seed.
+| seeds | what happens | what is known |
+|---|---|---|
+| 88200083, 88200251, 88200337 | A stream lacks an acknowledged message 100 s after the faults. The last also leaves a reservation. | They pass at 156f5089 and bda6462f, and still fail with the reads of c69c2be8, so the cause came in between. The first two have a liar. In the first, readers that leave every few seconds stay at a cursor before the message, so it is late and not lost. The others were not traced. |
+| 88100202 | A message is given 2.7 s after its predecessor left, which takes 7.5 s on a lossy line. | It passes at 1ae17828, which mends a look that took a copy for age. That fits, but the seed has also moved. |
+| 88000012, 88300039 | A stream's page is refused as `TooHot`. | In the first, all nodes had been short of CPU 10.5 s earlier, where the trials allow 10 s. That is the overload which outlasts its load. |
+| 88200322 | A partial page is refused. | Not traced. It passes with the reads of c69c2be8. |
+| 88300008, 88300029, 88300032 | Two readers of pages lack a message at the end, and one stream is late in calm. | Not traced. The first two look like the slow reader of small pages. |
+
+None has a test of its own. Each change to the core moves a seed, and one that is expected to fail then turns the build red.
