@@ -49,6 +49,13 @@ Keepers' clocks are taken to agree within 0.5 s, beyond what their reports show.
 **The first form starved, as the last budget had.** Its read came only out of the budget for checks. After keepers restarted, a model's outside check had streams of a node with 37 topics stay interrupted to the end of two runs in three.
 Their reports proved nothing until they had read, and we did not trace why. The read is now certain. The same check found a failed publish twice in one merged page.
 
+**Two more things were taken back after those runs,** which so do not measure the last form.
+
+| first form | what it broke | now |
+|---|---|---|
+| Reports that were 1 s late counted as silence. | After a burst, the simulator's slowest machine caught up at 23.6 s, where the limit is 18. With no moves it was 18.3, with no inquiries either 16.9, and with silence alone 18.1. Keeping still while most links are late gave 18.0. | Silence alone, and not while most links are late: 17.5 s. Each is one seed. |
+| A resumed stream used reports from its first read on. | Such a proof takes a second. Of 48 readers that kept resuming over chapters, 10 to 48 then kept streams of their own, in half the runs. | It reads for its first 30 s. |
+
 ## Swaps that the changed seeds showed
 
 Both were older than this.
@@ -63,8 +70,7 @@ Giving one or the other took a page for each turn between them, and a trial's re
 
 ## Left
 
-- A home that gets its messages late, but evenly so, stamps them late, and its reports look fresh. Its crowd stays. A witness's earlier stamp for the same message would show it.
-- Lateness under 1 s moves nobody.
+- A source that is late but not silent keeps its crowd. A witness's earlier stamp for the same message would show that another home is quicker.
 - A message behind a failed publish still waits 8 s, unless its sender sends another.
 - Resumed streams still read for order.
 - Chatty seed 171 now passes, by chance. None of seeds 160 to 219 shows its slow reader of small pages, so that bug has no test.

@@ -43,6 +43,7 @@ pub struct Stream {
     /// The names of the last messages that its cursor had passed.
     lasts: Box<[NonZeroU64]>,
     opened: Instant,
+    is_resumed: bool,
     /// A cursor that has passed something is past history's order anyway, and gets no [`PAUSE`].
     pause_ends: Instant,
     /// Its first page was.
@@ -130,6 +131,7 @@ impl Stream {
             outset: Stamp(0),
             lasts: Box::default(),
             opened: now,
+            is_resumed: after.is_some(),
             pause_ends: if recall.is_some() { now } else { now + PAUSE },
             is_slow: false,
             lap: None,
@@ -545,12 +547,14 @@ impl Stream {
         self.advance(now, shared);
     }
 
-    /// Whether it has had its backlog, and nobody waits to join it.
+    /// Whether it has long had its backlog, and nobody waits to join it. One that has just resumed holds
+    /// what no other does, and must be level soon if readers are to share it. So it reads.
     fn is_live(&self, now: Instant) -> bool {
         let is_at_end = self.place.as_ref().is_some_and(Cursor::is_at_end);
         self.paced.is_none()
             && self.catch_up.is_none()
-            && (self.whole.is_some() || is_at_end && now - self.opened > SILENCE)
+            && (self.whole.is_some() || is_at_end)
+            && (!self.is_resumed || now - self.opened > SILENCE)
     }
 
     /// Gives what may go, and says what has changed.

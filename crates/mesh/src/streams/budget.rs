@@ -102,6 +102,11 @@ impl Cx<'_> {
         self.host.backlog(link) > SLOW
     }
 
+    /// The same for most of the links that were heard last.
+    pub fn are_links_loaded(&self) -> bool {
+        self.host.usual_backlog() > SLOW
+    }
+
     fn is_calm(&self, link: LinkId) -> bool {
         self.is_idle() && !self.is_slow(link)
     }

@@ -1,7 +1,5 @@
 //! The keepers' arrival clock, as a subscriber can tell it from its own.
 
-use std::time::Duration;
-
 use base::{Instant, Stamp};
 
 /// The arrival clock showed `stamp` at that instant. It runs as ours does, but for steps forward.
@@ -17,9 +15,8 @@ impl Sighting {
         self.stamp + (time - self.at) - (self.at - time)
     }
 
-    /// A report up to `mark` has come. Returns how much longer it took than the quickest.
-    pub fn note(&mut self, now: Instant, mark: Stamp) -> Duration {
+    /// A report up to `mark` has come.
+    pub fn note(&mut self, now: Instant, mark: Stamp) {
         *self = Self { stamp: self.reading(now).max(mark), at: now };
-        self.stamp - mark
     }
 }

@@ -1,20 +1,19 @@
-//! Leaving a source that has fallen silent or behind, though its link is alive.
+//! Leaving a source that has fallen silent, though its link is alive.
 //!
-//! In a brisk topic, a long pause or a late report makes a channel [inquire](Channel::inquire). If no fresh
+//! In a brisk topic, a long pause makes a channel [inquire](Channel::inquire). If no
 //! report follows, it moves to another home. Deeper channels wait longer, so the one just below the
 //! trouble moves first, and takes its sinks along. See `journal/the-root-keeps-time.md`.
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Stamp};
+use base::{COPIES, Instant, NodeId};
 
 use super::Channel;
 use super::search::Agenda;
 use crate::streams::host::Cx;
-use crate::streams::sighting::Sighting;
 
-/// A report is late that takes so much longer than the quickest. No shorter pause is long.
-const LATE: Duration = Duration::from_secs(1);
+/// No shorter pause is long.
+const LONG: Duration = Duration::from_secs(1);
 /// A pause of so many usual gaps is long. Under one in a hundred is so by chance.
 const UNUSUAL: u32 = 5;
 /// The usual gap of a brisk topic is less.
@@ -23,11 +22,8 @@ const BRISK: Duration = Duration::from_secs(2);
 const SPARSE: Duration = Duration::from_secs(8);
 /// An answer may take so long, and so much more for each link up to the root.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(500));
-/// Our clock may gain one part in so many on the keepers'.
-const DRIFT: u32 = 1000;
 
 pub struct Pulse {
-    clock: Sighting,
     gap: Duration,
     /// When it next inquires. If it `has_inquired`, it also leaves then.
     due: Instant,
@@ -44,42 +40,34 @@ impl Pulse {
     }
 
     fn long_pause(&self) -> Duration {
-        (UNUSUAL * self.gap).max(LATE)
+        (UNUSUAL * self.gap).max(LONG)
     }
 }
 
 impl Channel {
-    /// Its source has sent reports up to `mark`. Call it before their messages are passed on.
-    pub(super) fn feel(&mut self, cx: &Cx, agenda: &mut Agenda, mark: Stamp, has_messages: bool) {
+    /// Its source has sent a batch. Call it before its messages are passed on.
+    pub(super) fn feel(&mut self, cx: &Cx, agenda: &mut Agenda, has_messages: bool) {
         let gap = self.branch.last_message.map_or(Duration::MAX, |at| cx.now - at);
         if has_messages && gap < BRISK && self.pulse.is_none() {
-            let (clock, due, timer) = (Sighting::default(), Instant::MAX, Instant::MAX);
-            let pulse = Pulse { clock, gap: SPARSE, due, has_inquired: false, timer, left: None };
+            let (due, timer) = (Instant::MAX, Instant::MAX);
+            let pulse = Pulse { gap: SPARSE, due, has_inquired: false, timer, left: None };
             self.pulse = Some(pulse.into());
         }
         let Some(pulse) = &mut self.pulse else { return };
-        pulse.clock.stamp = pulse.clock.stamp - (cx.now - pulse.clock.at) / DRIFT;
-        let lag = pulse.clock.note(cx.now, mark);
         if has_messages {
             pulse.gap = (7 * pulse.gap + gap.min(SPARSE)) / 8;
         }
         match has_messages {
-            true if lag >= LATE && pulse.has_inquired => {}
-            true if gap > SPARSE && lag < LATE => self.pulse = None,
-            true if pulse.gap >= BRISK => pulse.expect(Instant::MAX),
-            true if lag >= LATE => pulse.expect(cx.now),
-            true => pulse.expect(cx.now + pulse.long_pause()),
-            // The root has waited for its witnesses.
-            false if lag < 2 * LATE => pulse.expect(Instant::MAX),
-            false => {}
+            true if gap > SPARSE => self.pulse = None,
+            true if pulse.gap < BRISK => pulse.expect(cx.now + pulse.long_pause()),
+            _ => pulse.expect(Instant::MAX),
         }
         self.time_pulse(agenda);
     }
 
-    /// It has started again, at `clock`. That may be another group's.
-    pub(super) fn feel_start(&mut self, now: Instant, clock: Stamp) {
+    /// It has started again.
+    pub(super) fn feel_start(&mut self, now: Instant) {
         let Some(pulse) = &mut self.pulse else { return };
-        pulse.clock = Sighting { stamp: clock, at: now };
         pulse.expect(pulse.due.max(now + pulse.long_pause()));
     }
 
@@ -104,8 +92,8 @@ impl Channel {
             return pulse.expect(Instant::MAX);
         }
         pulse.due = cx.now + PATIENCE.0 + PATIENCE.1 * self.branch.depth.into();
-        // Under strain the lateness is most likely this node's own.
-        if let Some(link) = source.filter(|_| !cx.is_strained()) {
+        // Where most links are late, another source would be too, and asking adds work.
+        if let Some(link) = source.filter(|_| !cx.is_strained() && !cx.are_links_loaded()) {
             if std::mem::replace(&mut pulse.has_inquired, true) && cx.may_move(link) {
                 self.leave_for_a_home(cx, agenda);
             }

@@ -130,7 +130,7 @@ impl Channel {
         self.branch.keep(cx, self.topic, (&start.reports, &retired), &parcels);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
-        self.feel_start(cx.now, start.clock);
+        self.feel_start(cx.now);
         // One that has been sent to a spreader is meant to stay there.
         self.shortcut
             .learn(start.feeder.filter(|_| matches!(self.sources[0].role, Upstream::Relay(_))));
@@ -181,8 +181,7 @@ impl Channel {
             report.arrivals.iter().for_each(|it| self.branch.recent.confirm(it.1, report.keeper));
         }
         cx.out.on_message(cx.now, link);
-        let mark = reports.iter().map(|report| report.to).max().unwrap_or_default();
-        self.feel(cx, agenda, mark, !parcels.is_empty());
+        self.feel(cx, agenda, !parcels.is_empty());
         let was_active = self.branch.is_active(cx.now);
         self.pass(cx, agenda, (reports, retired), parcels);
         if was_active {
