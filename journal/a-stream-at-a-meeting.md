@@ -35,6 +35,15 @@ If it is wrong about its last seconds before a failure, cursors get again what i
 
 **Wrong guess:** the step of the arrival clock, which might have dated a copy five minutes late. The trace showed that all such dates were right.
 
+## A group that disowned its own marks
+
+**Found by** the same test, in one stream of 80, once other changes had moved the simulator's draws.
+
+**Cause.** A keeper noted its new group only at the next tick, but answered as soon as it was ready. A reader that read twice within that half second brought the new group's marks. Two keepers disowned those, and it started again from the first message.
+Any change of two keepers at once could do it, by our reading.
+
+**Fix.** The group that a keeper serves in always counts, whether or not it has been noted. `the_marks_of_a_group_that_has_only_just_become_ready_are_not_disowned` tests that.
+
 ## Readers at the island
 
 They missed what the rest took meanwhile, since their marks covered that time. Making it new to them had made it new to everybody.

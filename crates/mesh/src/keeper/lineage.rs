@@ -49,20 +49,22 @@ impl Lineage {
     }
 
     /// Whether too few of `marks` are from those who kept `position` at the time that they claim to cover.
-    pub fn disowns(&self, position: u64, marks: &Marks) -> bool {
+    /// We serve among the `present` keepers, though perhaps only since the last [`Self::follow`].
+    pub fn disowns(&self, position: u64, present: &[NodeId], marks: &Marks) -> bool {
         let Some((_, terms)) = self.0.iter().find(|it| it.0.contains(position)) else {
             return false;
         };
         let then = marks.covered() - LOOK_BACK;
         let Some(first) = terms.iter().rposition(|it| it.since < then) else { return false };
         // We may have been late in each group that followed.
-        let possible = &terms[first..];
-        let is_true = |name| possible.iter().any(|it| it.keepers.contains(&name));
+        let present = present.iter().map(Name::from).collect();
+        let possible = || terms[first..].iter().map(|it| &it.keepers).chain([&present]);
+        let is_true = |name| possible().any(|it| it.contains(&name));
         let names = || marks.iter().filter(|it| it.1 >= then).map(|it| it.0);
         // Fewer may cover no more than an earlier cursor did, whose marks are gone.
         let are_proof = names().count() >= COPIES - usize::from(!marks.are_broken());
         let count = names().filter(|it| is_true(*it)).count();
-        are_proof && possible.iter().all(|it| count < majority(it.keepers.len()))
+        are_proof && possible().all(|it| count < majority(it.len()))
     }
 }
 
@@ -82,12 +84,12 @@ mod tests {
         ids(numbers).into_iter().map(|it| (it, at(second))).collect()
     }
 
+    const LAST: [u8; 5] = [1, 4, 5, 7, 8];
+
     /// It has been restarted since.
     fn grown() -> Lineage {
         let (mut lineage, mut saved) = (Lineage::default(), None);
-        for (since, keepers) in
-            [(100, &[1, 2, 3][..]), (200, &[1, 2, 4, 5, 6]), (300, &[1, 4, 5, 7, 8])]
-        {
+        for (since, keepers) in [(100, &[1, 2, 3][..]), (200, &[1, 2, 4, 5, 6]), (300, &LAST)] {
             let keepers = ids(keepers);
             saved = lineage.follow(at(since), [(Span::ALL, Some(&keepers[..]))].into_iter());
             assert!(
@@ -99,8 +101,9 @@ mod tests {
 
     #[test]
     fn marks_are_disowned_only_from_well_after_their_group_had_ended() {
-        let disowned =
-            |numbers| [50, 150, 210, 250, 400].map(|it| grown().disowns(0, &marks(numbers, it)));
+        let disowned = |numbers| {
+            [50, 150, 210, 250, 400].map(|it| grown().disowns(0, &ids(&LAST), &marks(numbers, it)))
+        };
         assert_eq!(disowned(&[1, 2, 3]), [false, false, false, true, true]);
         assert_eq!(disowned(&[2, 3]), [false, false, false, true, true]);
         assert_eq!(disowned(&[1, 2, 4, 6]), [false, false, false, false, true]);
@@ -113,12 +116,22 @@ mod tests {
     }
 
     #[test]
+    fn the_marks_of_a_group_that_has_only_just_become_ready_are_not_disowned() {
+        let (new, marks) = (ids(&[1, 4, 9, 10, 11]), marks(&[1, 4, 9, 10], 400));
+        assert!(grown().disowns(0, &ids(&LAST), &marks) && !grown().disowns(0, &new, &marks));
+    }
+
+    #[test]
     fn what_is_known_passes_to_the_parts_of_a_span_and_ends_when_it_is_left() {
         let (mut lineage, old) = (grown(), marks(&[1, 2, 3], 250));
         let half = Span { first: 0, last: u64::MAX / 2 };
         lineage.follow(at(400), [(half, None)].into_iter());
-        assert!(lineage.disowns(0, &old) && !lineage.disowns(u64::MAX, &old));
+        assert!(
+            lineage.disowns(0, &ids(&LAST), &old) && !lineage.disowns(u64::MAX, &ids(&LAST), &old)
+        );
         lineage.follow(at(500), [(Span::ALL, Some(&ids(&[1, 4, 5, 7, 8])[..]))].into_iter());
-        assert!(!lineage.disowns(0, &old) && !lineage.disowns(u64::MAX, &old));
+        assert!(
+            !lineage.disowns(0, &ids(&LAST), &old) && !lineage.disowns(u64::MAX, &ids(&LAST), &old)
+        );
     }
 }

@@ -160,6 +160,7 @@ impl Keeper {
             return Err(Refusal::Overloaded);
         }
         let clock = self.writes.clock(now.instant);
+        let present = self.replica.keepers(read.topic.prefix());
         let position = Position {
             foreign: self.replica.foreign_marks(),
             mark: self.mark(now.instant, read.topic, answer::reached(self.id, read)),
@@ -171,7 +172,7 @@ impl Keeper {
             owed: self.retention.owed(now).horizon(),
             five_since: self.replica.five_since(read.topic.prefix()),
             disowns_marks: matches!(&read.question, Question::Scan { late: Some(late), .. }
-                if self.lineage.disowns(read.topic.prefix(), &late.marks)),
+                if self.lineage.disowns(read.topic.prefix(), present, &late.marks)),
             pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),
             excused: self.replica.excused(read.topic.prefix()),
             given_up: self.replica.given_up_at(read.topic.prefix()),
