@@ -11,7 +11,8 @@ Hosts pause their machines, and a relayed publish waited for a CPU five times: a
 | **A spare is asked when the keeper's link is late by its own round trip,** after 78 ms at 40. | The core's timer is the mean and four deviations of all proofs. With a sixth of the machines pausing, we reckon that at 140 ms, and two slow keepers in a row at the 354 ms that was seen. |
 | **Spare entries are tried once in as many seconds as there are cells,** and not every 5 s. | Trials were half of the 1.7 probes a publish, at four packets each. |
 
-The first relay names the address, and only the origin's own. A member can still have keepers send 60 B to any public address, for a larger request that is paid for.
+The first relay names the address, and only the origin's own. A member who relays, or has two nodes, can still have keepers send 60 B to any public address, for a larger request that is paid for.
+A review found that an origin could name any address too, and that false proofs spent the transport's budget for true ones. The entry now refuses the first, and the transport checks the lock before it counts a proof.
 The ledger is as it was: only the proof that comes through the relay is owed for. An origin that hangs up at once could always get its message stored unpaid. It now learns that too, and keepers charge its allowance as ever.
 
 ## On real machines

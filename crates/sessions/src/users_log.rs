@@ -60,7 +60,7 @@ impl Service {
         tokio::task::spawn_blocking(move || work(&service.users)).await.map_err(|_| too_late())
     }
 
-    /// Succeeds once the new token with this hash works on every sibling. Otherwise it ends, which frees its name.
+    /// Succeeds once the new token or link with this hash works on every sibling. Otherwise it ends, which frees its name.
     pub async fn share_token(self: &Arc<Self>, token: users::Id) -> Result<(), Refusal> {
         let shared = self.users.share().await;
         if shared.is_err() {

@@ -1,10 +1,12 @@
 //! Proofs that come [straight from a keeper](mesh::frame::Express), in packets of no link.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use base::{GROUP, Instant};
 use mesh::LinkId;
 use mesh::frame::{Express, ExpressProof, Request};
+use mesh::proof::Lock;
 
 use super::packet::{self, Body, Route};
 use super::{Kind, Transport};
@@ -16,23 +18,33 @@ const MOST_AWAITED: usize = 4096;
 /// Of this node's own publishes.
 #[derive(Default)]
 pub struct Awaited {
-    /// How many more may come. A flood of false ones gets no further to the core.
+    /// The locks of the latest requests that have asked, by their rising ids. No stranger can open one.
+    locks: BTreeMap<u64, Box<[Lock]>>,
+    /// How many more may come. A flood of repeats gets no further to the core.
     proofs: usize,
     /// Publishes since the last came. A firewall may drop them all, and the others then go uncopied in vain.
     unheeded: u32,
 }
 
 impl Awaited {
-    /// Whether the next publish is to ask for them.
-    fn asks(&mut self) -> bool {
+    /// Whether the request with this `id` is to ask for them.
+    fn asks(&mut self, id: u64, locks: impl IntoIterator<Item = Lock>) -> bool {
         let asks = self.unheeded < PATIENCE || self.unheeded.is_multiple_of(PATIENCE);
         self.unheeded = self.unheeded.wrapping_add(1);
         self.proofs = (self.proofs + GROUP * usize::from(asks)).min(MOST_AWAITED);
+        if asks {
+            if self.locks.len() == MOST_AWAITED {
+                self.locks.pop_first();
+            }
+            self.locks.insert(id, locks.into_iter().collect());
+        }
         asks
     }
 
-    pub fn takes(&mut self) -> bool {
-        let left = self.proofs.checked_sub(1);
+    /// A proof for request `id` has come, which opens `lock`. A false one counts for nothing.
+    pub fn takes(&mut self, id: u64, lock: Lock) -> bool {
+        let is_true = self.locks.get(&id).is_some_and(|it| it.contains(&lock));
+        let left = self.proofs.checked_sub(1).filter(|_| is_true);
         left.map(|left| (self.proofs, self.unheeded) = (left, 0)).is_some()
     }
 }
@@ -43,7 +55,7 @@ impl Transport {
         if request.express == Express::Wanted
             && !(self.links.get(link).is_some_and(|it| it.channel.is_far())
                 && self.lateness.grant_packet(now, false)
-                && self.express.asks())
+                && self.express.asks(request.id, request.targets.iter().map(|it| it.lock)))
         {
             request.express = Express::No;
         }
@@ -67,18 +79,29 @@ impl Transport {
 mod tests {
     use super::*;
 
+    const LOCK: Lock = Lock([1; 16]);
+
     #[test]
     fn a_node_that_none_reach_seldom_asks_until_one_does() {
         let mut awaited = Awaited::default();
-        assert_eq!((0..160).filter(|_| awaited.asks()).count(), 16 + 9);
-        assert!(awaited.takes());
-        assert!((0..16).all(|_| awaited.asks()));
+        assert_eq!((0..160).filter(|&id| awaited.asks(id, [LOCK])).count(), 16 + 9);
+        assert!(awaited.takes(0, LOCK));
+        assert!((160..176).all(|id| awaited.asks(id, [LOCK])));
     }
 
     #[test]
     fn no_more_are_taken_than_keepers_could_have_sent() {
         let mut awaited = Awaited::default();
-        assert!(!awaited.takes() && awaited.asks());
-        assert_eq!((0..100).filter(|_| awaited.takes()).count(), GROUP);
+        assert!(!awaited.takes(0, LOCK) && awaited.asks(0, [LOCK]));
+        assert_eq!((0..100).filter(|_| awaited.takes(0, LOCK)).count(), GROUP);
+    }
+
+    #[test]
+    fn false_ones_displace_no_true_one_and_hide_no_firewall() {
+        let mut awaited = Awaited::default();
+        assert!((0..17).all(|id| awaited.asks(id, [LOCK])));
+        assert!(!(0..1000).any(|id| awaited.takes(id, Lock([2; 16]))) && !awaited.takes(17, LOCK));
+        assert!(!awaited.asks(17, [LOCK]));
+        assert!(awaited.takes(16, LOCK));
     }
 }

@@ -376,7 +376,8 @@ impl Transport {
                 return self.events.extend(token.map(|token| Event::CalledBack { token }));
             }
             Some(Packet::Short(Head { body: Body::Proof(proof), .. }, _)) => {
-                return self.events.extend(self.express.takes().then_some(Event::Express(proof)));
+                let is_awaited = self.express.takes(proof.id, proof.proof.lock());
+                return self.events.extend(is_awaited.then_some(Event::Express(proof)));
             }
             Some(Packet::Short(Head { from_dialer, number, body }, length)) => {
                 (route(number, !from_dialer), body, length)

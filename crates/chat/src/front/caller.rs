@@ -102,7 +102,12 @@ impl Caller {
                 let answer = news.and(self.ask(call).await)?;
                 chat.service.users.await_stored().await.map(|()| answer)
             }
-            Call::SignUpLink { .. } | Call::Import { .. } => {
+            Call::SignUpLink { .. } => {
+                let answer: Value = self.ask(call).await?;
+                let code = users::hash(answer["code"].as_str().expect("a link has one"));
+                chat.service.share_token(code).await.map(|()| answer)
+            }
+            Call::Import { .. } => {
                 let answer = self.ask(call).await?;
                 chat.service.users.share().await.map(|()| answer)
             }
@@ -218,6 +223,7 @@ impl Caller {
         if let Ok(Ok((addresses, _))) = tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
             addresses?;
         }
+        // It stays if this fails: a repeat gets the same one with its secret, and another try may have.
         let answer = self.ask(Call::Subscribe(target)).await?;
         self.chat.service.users.share().await.map(|()| answer)
     }

@@ -12,15 +12,17 @@ use crate::wire::frame::{Express, ExpressProof, Queued, Request, ReturnAddress, 
 
 /// Where the proofs of a neighbour's request are to go as well, if anywhere.
 pub fn return_address(from: &Link, request: &Request) -> Option<Box<ReturnAddress>> {
+    let is_origin = request.work.origin() == from.peer;
+    let is_shown = |ip| ip == from.reached_at.ip();
     let to = match &request.express {
         _ if !from.member || request.work.is_read() => return None,
         // An origin can have them sent only to where its own packets come from.
-        Express::Wanted if request.work.origin() == from.peer => {
-            let is_shown = |ip| ip == from.reached_at.ip();
+        Express::Wanted if is_origin => {
             ReturnAddress { address: from.address.filter(|it| is_shown(it.ip()))?, id: request.id }
         }
-        Express::To(to) => **to,
-        Express::No | Express::Wanted => return None,
+        // An honest origin says this only when it relays its own publish.
+        Express::To(to) if !is_origin || is_shown(to.address.ip()) => **to,
+        Express::No | Express::Wanted | Express::To(_) => return None,
     };
     let is_fit = may_name(from.reached_at, to.address) && Tunnel::at(to.address).is_none();
     is_fit.then(|| Box::new(to))

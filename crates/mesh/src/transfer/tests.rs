@@ -461,5 +461,6 @@ fn proofs_go_straight_only_to_where_a_members_word_may_send_them() {
     }
     let to = |address| Express::To(Box::new(ReturnAddress { address, id: 1 }));
     assert_eq!(sent_to(true, None, 7, to(other)), Some(other));
+    assert_eq!([own, other].map(|it| sent_to(true, Some(own), 8, to(it))), [Some(own), None]);
     assert_eq!([sent_to(false, None, 7, to(other)), sent_to(true, None, 7, to(inner))], [None; 2]);
 }

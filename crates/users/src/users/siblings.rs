@@ -127,7 +127,7 @@ impl Users {
         Err(Refusal::new(Code::Unavailable, problem))
     }
 
-    /// Ends a token that nobody has been given. Waits for the disk.
+    /// Ends a token or link that nobody has been given. Waits for the disk.
     pub fn withdraw(&self, token: Id) {
         self.end(&mut self.state.lock(), [token]);
     }

@@ -173,6 +173,17 @@ fn a_revoked_device_stays_out_of_a_new_node_that_gets_only_the_database() {
 }
 
 #[test]
+fn a_withdrawn_link_is_closed_and_no_other() {
+    let home = tempfile::tempdir().unwrap();
+    let users = open(home.path());
+    read_nothing(&users, Duration::ZERO);
+    let admin = users.named("admin").unwrap();
+    let codes = [(); 2].map(|()| users.add_link(&admin, 1, Stamp::MAX).unwrap().0);
+    users.withdraw(hash(&codes[0]));
+    assert_eq!(codes.map(|it| users.is_reset(&it).is_some()), [false, true]);
+}
+
+#[test]
 fn a_sign_up_is_no_revocation_and_one_that_fails_gives_its_use_back() {
     let home = tempfile::tempdir().unwrap();
     let users = open(home.path());

@@ -100,3 +100,19 @@ impl Follower {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The follower cannot tell it from a step of the clock, so its marks look too old until it reads.
+    #[test]
+    #[should_panic(expected = "the clock is ahead")]
+    fn one_report_dated_ahead_makes_no_follower_read() {
+        let (mut clock, now, honest) = (Clock::default(), Instant(0), Stamp(1));
+        clock.on_read(now, honest, true);
+        clock.on_mark(now, honest + Duration::from_secs(60));
+        (0..COPIES).for_each(|_| clock.on_mark(now, honest));
+        assert!(clock.sighting.reading(now) - honest < SKEW, "the clock is ahead");
+    }
+}
