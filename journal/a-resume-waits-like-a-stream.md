@@ -16,4 +16,4 @@ A subscription then waits and says so. But a resume reads its backlog page by pa
 **Wrong guesses.** That a recent change had caused it, since the seed had passed shortly before. The refusal is older than that pass. And that the topic's keepers were all sound.
 The first fix missed a plain subscription over chapters, which is answered only after its first page. The same seed showed that, once another change had shifted its timing.
 
-**What is left.** A partial page over chapters from such a cursor is still refused, as the protocol says.
+**Later.** The same seed showed a partial page over chapters that was refused for this, though the API promises an answer. It now warns that messages may have expired, as a page without chapters does.

@@ -193,7 +193,20 @@ impl Chapters {
         if (Call::INNER..Call::ORDER).contains(&call.number) {
             let is_over =
                 matches!(reply, Reply::Page(_) | Reply::Published(_) | Reply::Subscribed(Err(_)));
-            match (self.calls.purpose(call, is_over)?, reply) {
+            let purpose = self.calls.purpose(call, is_over)?;
+            // A user's partial page warns of what may have expired, as it does without chapters.
+            let may_warn = matches!(purpose, Purpose::Part { page, .. }
+                if matches!(self.pages.get(&page), Some((Reader::User(it), _)) if it.number < Call::INNER));
+            let reply = match reply {
+                Reply::Page(Ok(page))
+                    if page.signs.is_expiry_unsure
+                        && (!may_warn || page.signs.is_expiry_disputed) =>
+                {
+                    Reply::Page(Err(Refusal::Unconfirmed))
+                }
+                other => other,
+            };
+            match (purpose, reply) {
                 (Purpose::Part { page, part }, Reply::Page(result)) => {
                     self.on_part(now, page, part, result.map(|it| *it))
                 }

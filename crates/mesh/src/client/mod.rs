@@ -582,7 +582,10 @@ impl Client {
     }
 
     fn answer(&mut self, cx: &mut Context, reader: Reader, mut page: Box<Answer>) {
-        if matches!(&*page, Ok((page, _)) if page.signs.is_expiry_unsure) {
+        // Only the chapters know whom their reads are for.
+        let is_part = matches!(reader, Reader::User { call, partial: true, ticket: None, .. }
+            if (Call::INNER..Call::ORDER).contains(&call.number));
+        if !is_part && matches!(&*page, Ok((page, _)) if page.signs.is_expiry_unsure) {
             *page = Err(Refusal::Unconfirmed);
         }
         match reader {

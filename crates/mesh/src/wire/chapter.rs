@@ -130,6 +130,8 @@ pub struct Signs {
     pub(crate) is_early: bool,
     /// It says `expired` only since too few keepers have answered to show that nothing has.
     pub(crate) is_expiry_unsure: bool,
+    /// That is since one keeper's word stands against another's.
+    pub(crate) is_expiry_disputed: bool,
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,

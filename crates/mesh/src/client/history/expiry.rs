@@ -36,6 +36,7 @@ impl Paging {
             self.complete &= !matches!(self.reader, Reader::User { partial: true, .. });
             self.expired = !self.is_judged_again(reach);
             self.signs.is_expiry_unsure = self.expired;
+            self.signs.is_expiry_disputed = self.expired;
         }
         true
     }
