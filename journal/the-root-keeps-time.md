@@ -72,5 +72,6 @@ Giving one or the other took a page for each turn between them, and a trial's re
 
 - A source that is late but not silent keeps its crowd. A witness's earlier stamp for the same message would show that another home is quicker.
 - A message behind a failed publish still waits 8 s, unless its sender sends another.
-- Resumed streams still read for order.
+- Resumed streams still read for order, and no budget of their node bounds that.
+- A proof by reports takes up to a second, where a read took 0.1 s. With a third of publishes stamped by their clients, and not rising, a model's outside check had a calm delivery p99 of 1.2 to 1.7 s, against 0.2 to 0.6 before.
 - Chatty seed 171 now passes, by chance. None of seeds 160 to 219 shows its slow reader of small pages, so that bug has no test.
