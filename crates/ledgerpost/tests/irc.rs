@@ -328,8 +328,9 @@ async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_sto
         sender.push(tag, &Request::Publish { topic: "log", stamp, payload: text.as_bytes() });
         sender.flush().await.unwrap();
         receiver.next().await.unwrap();
+        // Messages that a stream holds together are shown in history's order, and none is then late.
+        irc.until(&format!("PRIVMSG #log :{text}")).await;
     }
-    irc.until("PRIVMSG #log :d").await;
     let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
     let tag = |text: &str, name: &str| {
         let mut posts = all.iter().filter(|line| line.body.starts_with("PRIVMSG"));
@@ -362,8 +363,8 @@ async fn catching_up_by_time_gives_what_came_later_in_the_same_millisecond() {
         sender.push(tag, &Request::Publish { topic: "log", stamp, payload: text.as_bytes() });
         sender.flush().await.unwrap();
         receiver.next().await.unwrap();
+        irc.until(&format!("PRIVMSG #log :{text}")).await;
     }
-    irc.until("PRIVMSG #log :T").await;
     let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
     let seen = all.iter().find(|line| line.body == "PRIVMSG #log :a").unwrap().tag("time").unwrap();
     let answer = irc.history(&format!("AFTER #log timestamp={seen} 9")).await;
