@@ -59,10 +59,10 @@ Mending a group's tests left these behind, which are expected to fail too.
 | seeds | what happens | what is known |
 |---|---|---|
 | 88200083, 88200251 | A stream lacks an acknowledged message 100 s after the faults. | Late, not lost: beside a liar, readers that leave every few seconds crawl through a lap, as in seed 59. Both pass if a look's age is not [capped by the stamp](the-root-keeps-time.md#swaps-that-the-changed-seeds-showed), which with wrong clocks denies the quick proof within a lap. The cap stays, since it prevents a swap. |
-| 88200337 | The same, and a reservation is left. | Late, and mended. A resumed stream spent its 24 reads on a look for each sender, then got one in 2 s, and never made the probe that serves all. Probes now take every other turn once the budget is spent. The reservation went with it, and was probably for that reader's last read. We first blamed 9cf66f5c, but the looks went first before it too. Later commits moved the seed. It failed again without the cap, and the mend alone cured that. |
+| 88200337 | The same, and a reservation is left. | Late, not lost. A resumed stream spent its 24 reads on a look for each sender, then got one in 2 s, and never made the probe that serves all. Giving probes every other turn once the budget is spent cures it, but that is not merged. The reservation went with it, and was probably for that reader's last read. We first blamed 9cf66f5c, but the looks went first before it too. Later commits moved the seed. It failed again without the cap, and the mend alone cured that. |
 | 88100202 | A message is given 2.7 s after its predecessor left, which takes 7.5 s on a lossy line. | It passes at 1ae17828, which mends a look that took a copy for age. That fits, but the seed has also moved. |
 | 88000012, 88300039 | A stream's page is refused as `TooHot`. | In the first, all nodes had been short of CPU 10.5 s earlier, where the trials allow 10 s. That is the overload which outlasts its load. |
 | 88200322 | A partial page is refused. | Not traced. It passes with the reads of c69c2be8. |
 | 88300008, 88300029, 88300032 | Two readers of pages lack a message at the end, and one stream is late in calm. | Not traced. The first two look like the slow reader of small pages. |
 
-Only the mended one has a test of its own. Each change to the core moves a seed, and one that is expected to fail then turns the build red.
+None has a test of its own. Each change to the core moves a seed, and one that is expected to fail then turns the build red.
