@@ -59,7 +59,7 @@ Mending a group's tests left these behind, which are expected to fail too.
 | seeds | what happens | what is known |
 |---|---|---|
 | 88200083, 88200251 | A stream lacks an acknowledged message 100 s after the faults. | Late, not lost: beside a liar, readers that leave every few seconds crawl through a lap, as in seed 59. Both pass if a look's age is not [capped by the stamp](the-root-keeps-time.md#swaps-that-the-changed-seeds-showed), which with wrong clocks denies the quick proof within a lap. The cap stays, since it prevents a swap. |
-| 88200337 | The same, and a reservation is left. | Late, not lost. A resumed stream spent its 24 reads on a look for each sender, then got one in 2 s, and never made the probe that serves all. Giving probes every other turn once the budget is spent cures it, but that is not merged. The reservation went with it, and was probably for that reader's last read. We first blamed 9cf66f5c, but the looks went first before it too. Later commits moved the seed. It failed again without the cap, and the mend alone cured that. |
+| 88200337 | The same, and a reservation is left. | Late, not lost. A resumed stream spent its 24 reads on a look for each sender, then got one in 2 s, and never made the probe that serves all. Giving probes every other turn once the budget is spent cures it (3a982180). That is taken back, since it had no whole run of the simulations. The reservation went with it, and was probably for that reader's last read. We first blamed 9cf66f5c, but the looks went first before it too. Later commits moved the seed. It failed again without the cap, and the mend alone cured that. |
 | 88100202 | A message is given 2.7 s after its predecessor left, which takes 7.5 s on a lossy line. | It passes at 1ae17828, which mends a look that took a copy for age. That fits, but the seed has also moved. |
 | 88000012, 88300039 | A stream's page is refused as `TooHot`. | In the first, all nodes had been short of CPU 10.5 s earlier, where the trials allow 10 s. That is the overload which outlasts its load. |
 | 88200322 | A partial page is refused. | Not traced. It passes with the reads of c69c2be8. |
