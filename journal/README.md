@@ -526,6 +526,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An import gives nothing as news that was read on the old node](an-import-replays-nothing-that-was-read.md)
 - [A room that cannot be followed is held up](a-room-that-cannot-be-followed-is-held-up.md)
 - [A crowd does not repeat its failed read](a-crowd-does-not-repeat-a-failed-read.md)
+- [Verdicts at the end of 0.5.0](promise-verdicts-at-the-end-of-0.5.0.md)
 - [Verdicts on the core of 0.5.0](promise-verdicts-on-the-core-of-0.5.0.md)
 - [Verdicts on communities and fast rooms](promise-verdicts-on-communities-and-fast-rooms.md)
 - [A budget for the hold's reads stalled streams after restarts](streams-stalled-after-restarts.md)
@@ -744,7 +745,7 @@ These describe the commit that they name. [Scale](../docs/scale.md) and [Perform
 - [The interfaces in 0.1.0](interface-costs.md)
 - [The log in 0.1.0](log-figures.md)
 - [Every promise, as a checkable statement](promises.md)
-- [The latest verdict on each](promise-verdicts.md)
+- [An earlier verdict on each](promise-verdicts.md)
 - [Tests that were shown to fail on 0.1.0](tests-that-fail-on-the-first-release.md)
 - [Reviews of the tests that were changed or deleted](tests-that-were-loosened.md)
 - [What is left of the eleven groups of known losses, and fresh seeds](what-is-left-of-the-eleven-groups.md)
