@@ -152,6 +152,8 @@ struct Outage {
     avoid: ArrayVec<LinkId, { GROUP + 1 }>,
     /// A neighbour has refused us at our hard limit, which explains whatever else fails.
     over_quota: Option<Refusal>,
+    /// One has throttled us.
+    is_throttled: bool,
     /// One may have refused us for want of room.
     lacks_room: bool,
     /// A user, a neighbour or a message waits for its end.
@@ -237,6 +239,7 @@ impl Outage {
             regroupings: 0,
             avoid,
             over_quota: None,
+            is_throttled: false,
             lacks_room: false,
             is_urgent: false,
             took_turn: None,
@@ -503,6 +506,7 @@ impl Channel {
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
         let outage = self.search.outage(now);
         outage.over_quota = outage.over_quota.or(Some(reason).filter(|it| it.is_over_quota()));
+        outage.is_throttled |= reason == Refusal::Throttled;
         // Its sinks have waited along with that source, and a deep tree must not wait at each level.
         if was_live && has_given_up {
             outage.began = now - SINK_PATIENCE;
@@ -530,7 +534,7 @@ impl Channel {
     fn try_again(&mut self, cx: &mut Cx, agenda: &mut Agenda, reason: Refusal) {
         let outage = self.search.outage(cx.now);
         outage.tries = outage.tries.saturating_add(1);
-        let Outage { began, tries, over_quota, .. } = *outage;
+        let Outage { began, tries, over_quota, is_throttled, .. } = *outage;
         if tries < QUICK_TRIES {
             return self.seek_again(cx.now, agenda);
         }
@@ -546,7 +550,9 @@ impl Channel {
         };
         self.fail(cx, agenda, reason, cx.now - began >= SINK_PATIENCE);
         // One that is throttled has its messages, or hears of its hard limit, only when it asks.
-        let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
+        // A busy relay in between changes nothing of that.
+        let is_throttled = reason == Refusal::Throttled || is_throttled && reason.is_for_load();
+        let least = if is_throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
         let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);
         let pause = (RETRY_PAUSE * (1 << (tries - QUICK_TRIES).min(8))).min(longest);
         let until = cx.now + pause.mul_f32(0.5 + cx.host.rng().f32());
