@@ -358,7 +358,7 @@ impl Stream {
                 let trouble = Some(reason).filter(|it| *it != Refusal::TooLate);
                 (leg.state, leg.trouble) = (State::Due(now + PAUSE), trouble);
             }
-            Reply::Page(Ok(page)) => {
+            Reply::Page(Ok(mut page)) => {
                 let overdue = book.get(part).map_or(PAUSE, |it| book.clock(now) - it.terms.closes);
                 let pause = (overdue / 16).clamp(PAUSE, LONGEST_PAUSE);
                 let is_stuck = page.more && leg.headway.is_stuck(page.newer.front().0, has_news);
@@ -369,6 +369,10 @@ impl Stream {
                 leg.trouble = trouble.or(is_blind.then_some(Refusal::Unreachable));
                 if leg.currency == Currency::Asked && !page.more && !is_blind {
                     leg.currency = Currency::CaughtUp;
+                }
+                // Its cursor lacks the others' marks, and they would list what came before the stream.
+                if is_blind && page.messages.is_empty() && !page.more {
+                    page.newer.clone_from(&leg.from);
                 }
                 self.on_drained(now, calls, book, *page)?;
             }
