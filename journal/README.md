@@ -725,6 +725,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 
 These describe the commit that they name. [Scale](../docs/scale.md) and [Performance](../docs/performance.md) have today's figures.
 
+- [The last runs: calm meets its targets for time at the full size, and faults still spread](the-last-runs.md)
 - [The full size again: a cut costs less, and deliveries are later](the-full-size-again.md)
 - [Where the time goes, among 40,000 nodes](where-the-time-goes.md)
 - [What a lone packet, a refusal and the peak cost, and the profiled build](what-a-lone-packet-costs.md)

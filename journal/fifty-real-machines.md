@@ -145,3 +145,34 @@ The aged load again came near [tipping over](an-overload-that-feeds-itself.md), 
 The imitation has misjudged changes for overload before. Both builds must run on one set of the same 50 machines, since smaller networks relay less.
 
 **It is not answered.** The runs were started, but the machines were closed before we had fetched any results.
+
+## Figures of 0.2.0 and 0.3.0 that the manual had
+
+At the full size, with commit c5215707, the stress load had 3% refused at 80,000 a second, and reached **131,000 of 200,000**. Eight of its deliveries came over 30 s after the load. The aged load has not run there.
+The other figures are of commit eced9fe with `--nodes 2000`, on 50 one-core machines with the same network and without link-time optimisation.
+
+| what | target | measured | the median core |
+|---|---|---|---|
+| `harborline.toml`, two runs | the gates | all; p99s of **205 and 272 ms** for a publish, and 510 and **832 ms** for a delivery; 113 packets a publish | 57%, 58% |
+| `harborline-aged.toml`, 5 minutes after a start | the gates | **98.6%**, and 95% of pages; a delivery p99 of **52 s**; 247 packets a publish | 82% |
+| `harborline-stress.toml`, 10,000 a second for 15 s | 99.9% at 400 ms | **73%, 78%** | 94% |
+| the same at 4,000 and 5,000 a second, on a slightly earlier build | | all at 336 ms; 99.99% at **928 ms** | 69%, 80% |
+
+So the stress load holds up to 4,000 a second. Each machine then sends 1,600 packets a second, of the 2,500 that a full core sends.
+
+On imitated machines:
+
+Commit eced9fe ran three times, and the burst once, on a machine whose other cores were busy. 0.2.0 ran on another, which was idle.
+
+| setting | what | 0.2.0 | 0.3.0 | target |
+|---|---|---|---|---|
+| a usual day | acknowledged | 68%, 76%, 89% | all | 99.9% |
+| | packets a publish | 312, 278, 239 | **115, 114, 114** | 75 |
+| | publish p99 | refused | **157, 168, 191 ms** | 130 ms |
+| | delivery p99 | 39 s or more | 446, 468, 472 ms | 600 ms |
+| `--cost-us 175`: the slowest is saturated | acknowledged | 24%, 31%, 29% | 99.97%, all, **98.8%** | 99.9% |
+| | publish p99 | refused | **480, 416 ms; refused** | 200 ms |
+| | delivery p99 | never | **4.6, 4.5, 13 s** | 600 ms |
+| `--burst`: three times the load for 10 s | recovery | none in 34 s | at once | 3 s |
+
+None of those runs of 0.3.0 had a violation. At 175 µs the aged load [kept that release overloaded](../README.md#known-issues).

@@ -30,7 +30,7 @@ The ledger is as it was: only the proof that comes through the relay is owed for
 | all three | **77, 176** | **157** | 119 | 26%; 292 |
 
 Of the second and third runs only the busiest origin's machine was kept. It was 90% to 99% busy, stolen time included, whenever its gate refused.
-**The median gains 22 ms for sure. The p99 of all follows which hosts pause,** and two runs cannot size its gain. The full size was not run.
+**The median gains 22 ms for sure. The p99 of all follows which hosts pause,** and two runs cannot size its gain. [The full size](the-last-runs.md) ran later.
 
 ## Each change by itself
 

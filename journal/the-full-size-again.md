@@ -4,6 +4,8 @@
 Is the regression gone among 40,000 nodes, where a node has five times the links and shares no keepers? What does the profiled build give on real machines, and what does a cut still cost?
 It takes the same shape as that run, so that the two compare: 125 machines of eight cores, for one calm minute and one with a cut.
 
+**Later work corrected this entry.** No topic had chapters, and [the hold was a small part of the delay](the-root-keeps-time.md). The overloaded machine was not catching up: [its links had collapsed](a-machine-that-drops-packets.md).
+
 ## The run
 
 The program was 6e4427c1, built with `scripts/build-profiled.sh`. So it lacks 168802fa, which keeps streams' frames off silent links. The load had `--one-sender`, as before, and a third of the nodes' ledgers were read after the heal.
