@@ -9,6 +9,7 @@ use std::time::Duration;
 use base::{Bucket, Fading, Instant, Rate};
 use mesh::LinkId;
 
+use super::overflow::Overflow;
 use super::voices::{FRESH, Sample, Voice, Voices};
 
 /// The most that the longest wait for the CPU counts for, and how long it is remembered.
@@ -103,6 +104,7 @@ pub struct Lateness {
     /// The latest, and what two in a row have reached. A node that is far behind turns too seldom for
     /// the mean to keep up.
     lasting: (Duration, Fading),
+    pub overflow: Overflow,
     /// That of the packets which are being read.
     pub last_wait: Duration,
     /// How many are overdue.
@@ -135,6 +137,7 @@ impl Default for Lateness {
             wait: Duration::ZERO,
             waits,
             lasting: Default::default(),
+            overflow: Overflow::default(),
             last_wait: Duration::ZERO,
             silent_links: 0,
             has_cores: false,
@@ -190,6 +193,12 @@ impl Lateness {
         }
     }
 
+    /// A peer has acknowledged a segment that took so many `resends`.
+    pub fn on_arrival(&mut self, now: Instant, voice: Voice, resends: u8) {
+        let counts = resends > 0 && self.voices.counts_resend(voice);
+        self.overflow.on_acknowledged(now, if counts { resends } else { 0 });
+    }
+
     /// A peer has acknowledged a request to store. If that packet `is_bare`, the proof was too late
     /// for it, and will need an acknowledgement too.
     pub fn on_publish_acknowledged(&mut self, now: Instant, voice: Voice, is_bare: bool) {
@@ -228,7 +237,7 @@ impl Lateness {
 
     /// How long a packet may now wait to be read. Each acknowledgement tells the peer.
     pub fn backlog(&self, now: Instant) -> Duration {
-        self.waits.bound(now).max(2 * self.lasting.1.at(now))
+        self.waits.bound(now).max(2 * self.lasting.1.at(now)).max(self.overflow.backlog(now))
     }
 
     pub fn lag(&self, now: Instant) -> Duration {

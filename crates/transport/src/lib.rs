@@ -21,6 +21,7 @@ mod link;
 mod links;
 mod load;
 mod noise;
+mod overflow;
 mod pace;
 mod packet;
 mod random;
@@ -558,7 +559,9 @@ impl Transport {
         since: Instant,
     ) -> [Option<(Lane, Duration)>; 2] {
         let reading = (self.readers.flow(), since);
-        self.links.get(id).map_or([None; 2], |link| link.delays(now, reading, self.socket_wait))
+        static SHED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_SHED").is_ok());
+        let wait = self.socket_wait + self.lateness.overflow.backlog(now) * u32::from(*SHED);
+        self.links.get(id).map_or([None; 2], |link| link.delays(now, reading, wait))
     }
 
     /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.

@@ -47,6 +47,7 @@ pub struct Voices {
     lost: Option<u64>,
     /// The same for a late proof.
     late: Option<u64>,
+    resent: Option<u64>,
 }
 
 impl Voices {
@@ -82,6 +83,11 @@ impl Voices {
     /// The same for a proof that came after its acknowledgement.
     pub fn counts_late_proof(&mut self, voice: Voice) -> bool {
         self.late.replace(voice.family) != Some(voice.family) || self.is_alone(voice)
+    }
+
+    /// The same for a segment that had to be sent again.
+    pub fn counts_resend(&mut self, voice: Voice) -> bool {
+        self.resent.replace(voice.family) != Some(voice.family) || self.is_alone(voice)
     }
 
     pub fn forget(&mut self, link: LinkId) {

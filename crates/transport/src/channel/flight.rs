@@ -39,6 +39,7 @@ pub struct Flight {
     /// Timeouts since the last news.
     timeouts: u8,
     pub patience: Patience,
+    pub last_resends: u8, pub cause: &'static str,
 }
 
 /// The order in which lost segments are sent again.
@@ -57,6 +58,7 @@ pub struct Sent {
     stamp: Option<Instant>,
     /// `None` until it is first sent.
     timing: Option<Timing>,
+    pub resends: u8,
 }
 
 impl Sent {
@@ -94,7 +96,7 @@ impl Flight {
         self.fresh += 1;
         self.bytes += bytes;
         self.segments.reserve_exact(usize::from(self.segments.capacity() == 0));
-        let sent = Sent { chunks, needs, bytes, stamp: None, timing: None };
+        let sent = Sent { chunks, needs, bytes, stamp: None, timing: None, resends: 0 };
         self.upload_bytes += sent.upload_bytes();
         self.segments.push_back(Some(sent));
     }
@@ -159,6 +161,8 @@ impl Flight {
             self.due.shrink_to(32);
         }
         let sent = self.segments[(number - self.first) as usize].as_mut().expect("it is due");
+        sent.resends = sent.resends.saturating_add(sent.timing.is_some().into());
+        self.last_resends = sent.resends;
         let timing = if sent.timing.is_some() { Timing::Overdue } else { timing(&mut sent.needs) };
         (sent.stamp, sent.timing) = (Some(stamp), Some(timing));
         if let Timing::WhenQuiet(delay) = timing {
@@ -210,7 +214,7 @@ impl Flight {
             let Some(sent) = sent.as_mut().filter(|it| it.timing == Some(Timing::Never)) else {
                 continue;
             };
-            if sent.stamp.is_some_and(|stamp| stamp < before) {
+            if sent.stamp.is_some_and(|stamp| stamp < before) { self.cause = "asked";
                 self.due.push(sent.make_due(number));
             }
         }
@@ -244,7 +248,7 @@ impl Flight {
             if deadline > now {
                 timer = Some(timer.map_or(deadline, |timer| timer.min(deadline)));
                 last_call = last_call.min(sent.last_call().unwrap_or(Instant::MAX));
-            } else if overtaken {
+            } else if overtaken { self.cause = "overtaken";
                 losses.bytes += sent.bytes;
                 self.due.push(sent.make_due(number));
                 if number == self.first {
@@ -256,7 +260,7 @@ impl Flight {
             }
         }
         // The answer to one shows the fate of all that left before it.
-        if let Some(number) = expired_first.or(expired) {
+        if let Some(number) = expired_first.or(expired) { self.cause = "timeout";
             let sent = self.segments[(number - self.first) as usize].as_mut().expect("it expired");
             self.timeouts = self.timeouts.saturating_add(1);
             losses.bytes += sent.bytes;

@@ -256,7 +256,7 @@ impl Channel {
 
     fn pace(&mut self, now: Instant, bytes: usize) {
         self.congestion.on_sent(now, self.trip.shortest(), bytes);
-        self.paced = self.congestion.paced_until(now, self.trip.shortest());
+        self.paced = self.paced.max(self.congestion.paced_until(now, self.trip.shortest()));
     }
 
     /// Whether [`Channel::poll`] has a segment.
@@ -302,6 +302,13 @@ impl Channel {
         let mut contents = Contents { ack: None, segment };
         if kind == Kind::Resend {
             self.pace(now, codec::encoded_len(&contents));
+            static K: std::sync::LazyLock<[f32; 2]> = std::sync::LazyLock::new(|| ["K_NTH", "K_HOLD"].map(|it| std::env::var(it).ok().and_then(|it| it.parse().ok()).unwrap_or(0.0)));
+            let backlog = self.trip.backlog(now).max(node.backlog(now));
+            if let Some(f) = std::env::var_os("RTRACE") { use std::io::Write;
+                let _ = std::fs::OpenOptions::new().append(true).create(true).open(f).unwrap().write_all(format!("{} {} {} first={} {:?} n={} b={}\n", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs(), std::env::var("SLOW_STATE").unwrap().rsplit('-').next().unwrap(), self.flight.cause, needs.unwrap().is_first, needs.unwrap().purpose, self.flight.last_resends.min(4), backlog.as_millis() > 500).as_bytes()); }
+            if f32::from(self.flight.last_resends) >= K[0] && backlog >= SATURATED {
+                self.paced = self.paced.max(Some(now + backlog.mul_f32(K[1])));
+            }
         }
         if !self.has_segment() {
             self.own_backlog = node.backlog(now);
@@ -439,11 +446,13 @@ impl Channel {
         if ack.newest > self.stamp {
             return Err("an acknowledgement names what was never sent");
         }
-        let (before, mut awaits_proof) = (self.flight.bytes(), false);
+        let (before, mut awaits_proof, mut resends) = (self.flight.bytes(), false, None);
         self.flight.on_ack(ack, |sent| {
+            resends = resends.max(Some(sent.resends));
             self.clean_segments = self.clean_segments.saturating_add((!sent.needs.copy).into());
             awaits_proof |= sent.needs.request && sent.needs.purpose == Purpose::Publish;
         })?;
+        resends.zip(self.voice).into_iter().for_each(|(n, voice)| node.on_arrival(now, voice, n));
         if awaits_proof && let Some(voice) = self.voice {
             node.on_publish_acknowledged(now, voice, is_bare);
         }
