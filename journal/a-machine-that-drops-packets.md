@@ -29,6 +29,8 @@ One run each, on a host that had other work. The figures are that machine's, 20 
 | the backlog, and a link pauses for it after a segment's second loss | 3,500 | 1,900 | 500 | 70 | no, but links last |
 | the same after a first loss, and shedding | 3,500 | 2,000 | 430 | 90 | no |
 
+Commit 72d6ed43 has the trial build.
+
 **Decision.** A node whose segments mostly need several tries states a backlog, and a link that has lost a segment twice pauses for as long as either end's backlog.
 The backlog already lengthens timeouts, keeps links, merges deliveries, slows dials and turns requests away, at both ends and in 0.4.0 too. So no frame has changed.
 
