@@ -55,6 +55,7 @@ Mending a group's tests left these behind, which are expected to fail too.
 | bda6462f, trials of rooms | 120: 880000 to 880119 | none |
 | 1ae17828 | 480: 88200000 to 88200479 | 88200083, 88200251, 88200322, 88200337 |
 | 1ae17828, `--chatty` | 60: 88300000 to 88300059 | 88300008, 88300029, 88300032, 88300039 |
+| c17061b0 | 2,000: 89000000 to 89001999 | 89000351, 89000482, 89000530, 89000887, 89001565. All are refusals: none lost, missed or swapped a message. |
 
 | seeds | what happens | what is known |
 |---|---|---|
@@ -62,6 +63,8 @@ Mending a group's tests left these behind, which are expected to fail too.
 | 88200337 | The same, and a reservation is left. | Late, not lost. A resumed stream spent its 24 reads on a look for each sender, then got one in 2 s, and never made the probe that serves all. Giving probes every other turn once the budget is spent cures it (3a982180). That is taken back, since it had no whole run of the simulations. The reservation went with it, and was probably for that reader's last read. We first blamed 9cf66f5c, but the looks went first before it too. Later commits moved the seed. It failed again without the cap, and the mend alone cured that. |
 | 88100202 | A message is given 2.7 s after its predecessor left, which takes 7.5 s on a lossy line. | It passes at 1ae17828, which mends a look that took a copy for age. That fits, but the seed has also moved. |
 | 88000012, 88300039 | A stream's page is refused as `TooHot`. | In the first, all nodes had been short of CPU 10.5 s earlier, where the trials allow 10 s. That is the overload which outlasts its load. |
+| 89000351, 89001565, 89000887, 89000530 | A stream is refused as `TooHot` or `Backlogged`, or a page as `Unconfirmed`, though enough stores are sound. | Not traced. |
+| 89000482 | After a damaged disk, a hanging one and power cuts, the healed network refuses reads, since three stores say that they have lost messages. | Not traced. |
 | 88200322 | A partial page is refused. | Not traced. It passes with the reads of c69c2be8. |
 | 88300008, 88300029, 88300032 | Two readers of pages lack a message at the end, and one stream is late in calm. | Not traced. The first two look like the slow reader of small pages. |
 
