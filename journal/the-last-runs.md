@@ -86,3 +86,14 @@ The columns and limits are counted [as before](where-the-time-goes.md). The medi
 The target's own shape, 1,000 machines of one core, was to follow a run that passed. It has not run.
 
 **Wrong guess.** That 0.4.0's 442 ms was the figure to beat. Without a run of it on the same machines we would have claimed a gain of nearly three times.
+
+## The last build on imitated machines
+
+`slow_machines.py 0-7 workloads/harborline.toml --faults --cells 32` ran twice, and missed its targets both times. All deliveries came, nobody was throttled, and neither run was calm 15 s after the heal.
+
+| the host | failed with a quorum | delivery p99 | packets a publish: calm; with faults | checkpoints: agreed; not observed |
+|---|---|---|---|---|
+| its other cores were full | 3.4% | 37 s | 148; 143 | 2,663; 30 |
+| quiet | 2.8% | 17 s | 107; 158 | 1,386; 26 |
+
+So the last mends did not change what a fault costs there.
