@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Ledgerpost node API
-  version: 0.5.0
+  version: 0.6.0
   description: The manual, with the WebSocket's frames, is api.md. A query parameter that is not listed here gets 400.
   license: { name: MIT, identifier: MIT }
 servers:

@@ -4,8 +4,8 @@
     python3 tools/sample.py open PROGRAM crates/node/tests/releases/NAME...
 
 The network has chapters, a store with further places, one that was voted out, a revoked operator, users, cursors,
-the key of a retry, messages that have expired, an IRC trail, accounts with their rooms, and access that was ended.
-`open` checks the last four, and `crates/node/tests/network/releases.rs` the rest.
+the key of a retry, messages that have expired, an IRC trail, accounts with their rooms, access that was ended, and two
+siblings with a community. `open` checks the last five, and `crates/node/tests/network/releases.rs` the rest.
 """
 
 import json
@@ -32,7 +32,7 @@ from check.record import Node
 HOST, FIRST_PORT, IRC_PORT, RECEIVER_PORT = "127.77.0.3", 7800, 7898, 7899
 # Small stores soon close a segment, and give it its index.
 SIZES = ["1MB"] * 6 + ["4MB", "1MB", "1MB"]
-KEPT, ENDING, LARGE, DEAD, REVOKED = range(7), 4, 6, 7, 8
+KEPT, ENDING, SIBLINGS, LARGE, DEAD, REVOKED = range(7), 4, (5, 6), 6, 7, 8
 TOKEN = "0123456789abcdef0123456789abcdef"
 REPLACED_TOKEN = TOKEN[::-1]
 HOUR = 3600
@@ -110,12 +110,18 @@ class Network:
         with self.open(n, path, body, token) as answer:
             return json.load(answer)
 
+    def confirm(self) -> None:
+        """To a node that has been off for long, its files may be a restored backup."""
+        until(lambda: all(self.call(n, "health") for n in self.running))
+        for n in self.running:
+            self.run(f"user confirm --config {n}/node.toml")
+
     def settle(self, stores: int) -> None:
         until(lambda: all(self.call(n, "health") and self.call(n, "status")["stores"] == stores for n in self.running))
 
 
 def expire(net: Network) -> dict[str, str]:
-    """Lets messages expire, and then ends the brief retention. Returns cursors from before that, by topic."""
+    """Lets messages expire, and ends the brief retention a day later. Returns cursors from before that, by topic."""
     cursors = {topic: net.call(0, f"topics/{topic}/messages")["newer"] for topic in ["expired", "unused"]}
     time.sleep(20)
     for _ in range(3):
@@ -123,10 +129,12 @@ def expire(net: Network) -> dict[str, str]:
     time.sleep(25)
     everybody = list(net.running)
     net.stop(*everybody)
+    net.set_clock(0)
     for n in everybody:
         config = net.folder / f"{n}/node.toml"
         config.write_text(config.read_text().replace(BRIEF, ""))
         net.start(n)
+    net.confirm()
     net.settle(len(everybody))
     until(lambda: net.call(0, f"topics/expired/messages?after={cursors['expired']}")["expired"])
     return cursors
@@ -174,7 +182,58 @@ def revived(net: Network, ended: dict[str, str]) -> Iterator[str]:
         yield "a revoked user's account cannot be recovered"
 
 
+def found_community(net: Network) -> dict[str, Any]:
+    """Its members are users of two siblings. One was reset, and one send has failed over."""
+    (first, second), (here, there) = SIBLINGS, map(net.node, SIBLINGS)
+    ida, joe = (Person.new(here, name) for name in ("ida", "joe"))
+    net.run(f"sibling secret siblings.secret --url {here.api} --config {first}/node.toml")
+    net.run(f"sibling add siblings.secret --url {there.api} --config {second}/node.toml")
+    lost, code = joe.node.token, json.loads(net.run(f"user reset joe --json --config {first}/node.toml"))["code"]
+    joe = Person.at(there, Person(here)("sign_up", code=code)["token"])
+    room = ida("create_community", name="Garden", channels=["seeds"])["room"]
+    joe("join", link=ida("link", room=room)["link"])
+    ida("add_channel", room=room, name="news", announcements=True)
+    ida("set_rules", room=room, entry="approval", max_mentions=5)
+    root = ida("send", room=room, channel="seeds", text="which seeds?", key="1")["id"]
+    moved = Person.at(there, ida.node.token)(
+        "send", room=room, channel="seeds", text="which seeds?", key="1", failovers=1
+    )
+    assert moved["id"] == root, "the siblings made two messages"
+    reply = joe("send", room=room, thread=root, text="beans", via="bridge")["id"]
+    until(lambda: reply in str(ida("messages", room=room, channel="seeds")))
+    ida("report", room=room, message=reply)
+    ida("time_out", room=room, who=joe("me")["account"], duration="28d")
+    hook = ida("add_hook", room=room, name="CI", channel="news")["path"]
+    net.open(first, hook.removeprefix("/v1/"), '{"text": "Build 7 has passed"}').close()
+    time.sleep(6)
+    past = {"ida": ida.node.token, "joe": joe.node.token, "lost": lost, "room": room, "root": root, "hook": hook}
+    return {**past, "views": [community(net.node(n), past) for n in SIBLINGS]}
+
+
+def community(node: Node, past: dict[str, Any]) -> dict[str, Any]:
+    ida, room = Person.at(node, past["ida"]), past["room"]
+    channels = {it: ida("messages", room=room, channel=it)["messages"] for it in ("general", "seeds", "news")}
+    return {**ida.view(), "channels": channels, "reports": ida("reports", room=room)}
+
+
+def community_faults(net: Network, past: dict[str, Any]) -> Iterator[str]:
+    room, nodes = past["room"], [net.node(n) for n in SIBLINGS]
+    for node, then in zip(nodes, past["views"], strict=True):
+        yield from people.changes(
+            community(node, past), people.without(then, "resume"), f"the community at {node.name}"
+        )
+        for whose, due in [("lost", 401), ("joe", 403)]:
+            if (status := Person.at(node, past[whose]).attempt("send", room=room, text="no")[0]) != due:
+                yield f"a send with the token `{whose}` gets {status} at {node.name}, and not {due}"
+    here, there = (Person.at(node, past["ida"]) for node in nodes)
+    if there("send", room=room, channel="seeds", text="which seeds?", key="1", failovers=1)["id"] != past["root"]:
+        yield "a retry through a sibling is a second message"
+    net.open(SIBLINGS[1], past["hook"].removeprefix("/v1/"), '{"text": "Build 8 has passed"}').close()
+    until(lambda: "Build 8" in str(here("messages", room=room, channel="news")))
+
+
 def live(net: Network, receiver: people.Receiver) -> dict[str, Any]:
+    net.set_clock(-24 * HOUR)
     net.run(f"found sample --bootstrap {HOST}:{FIRST_PORT}")
     for n in range(len(SIZES)):
         net.join(n)
@@ -225,13 +284,13 @@ def live(net: Network, receiver: people.Receiver) -> dict[str, Any]:
         topics["general"] = [[json.load(answer)["id"], "ada", "once"]]
     last_seen = leave_trail(net)
     ended = end_access(net, receiver)
-    past = people.settle(net.node(1), net.node(2), receiver)
+    past, garden = people.settle(net.node(1), net.node(2), receiver), found_community(net)
     assert net.call(LARGE, "status")["store"]["replica"]["spans"] > len(KEPT), "the large store has one place"
     assert any(net.folder.glob("[0-6]/data/log/*.index")), "no segment was closed"
     net.stop(*KEPT)
     seen = {"user_token": ada, "revoked_token": bob, "topics": topics, "cursors": cursors, "gone": gone}
     assert any(net.folder.glob("0/data/trails/*")) and any(net.folder.glob("[0-6]/data/log/*.expired"))
-    seen |= {"old_cursors": old_cursors, "last_seen": last_seen, "people": past, "ended": ended}
+    seen |= {"old_cursors": old_cursors, "last_seen": last_seen, "people": past, "ended": ended, "community": garden}
     return {**seen, "stopped_at": int(time.time())}
 
 
@@ -248,7 +307,8 @@ def make(program: Path, kept: Path) -> None:
                 shutil.copy(net.folder / name, kept / name)
             # Alone, a node shows just what its folder holds.
             net.start(0)
-            until(lambda: net.call(0, "status"))
+            until(lambda: call(net.node(0), "/v1/health")[0].status)
+            net.run("user confirm --config 0/node.toml")
             peers = net.call(0, "peers")["peers"]
             expected["checkpoints"] = {peer["id"]: peer["checkpoint"] for peer in peers if peer["checkpoint"]}
             (kept / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
@@ -263,10 +323,7 @@ def faults(net: Network, receiver: people.Receiver, power_cut: bool) -> Iterator
         if power_cut:
             (net.folder / f"{n}/data/stopped").unlink()
         net.start(n)
-    until(lambda: all(net.call(n, "health") for n in KEPT))
-    for n in KEPT:
-        # To the node, the sample is a restored backup.
-        net.run(f"user confirm --config {n}/node.toml")
+    net.confirm()
     net.settle(len(KEPT))
     for topic, cursor in expected["old_cursors"].items():
         page = net.call(0, f"topics/{topic}/messages?after={cursor}")
@@ -276,11 +333,18 @@ def faults(net: Network, receiver: people.Receiver, power_cut: bool) -> Iterator
         said = "\n".join(client.ask(f"CHATHISTORY AFTER #trail {expected['last_seen']} 10"))
     if "missed" not in said or "LATE_MESSAGES" in said:
         yield f"an IRC client that catches up gets {said}"
+    if "community" in expected:
+        # Its stores have kept messages for only minutes, so confirming a users' log that is an hour old closes its links.
+        # tools/check/last_release.py tries those.
+        expected["people"]["code"] = None
     yield from people.unchanged(net.node(1), net.node(2), expected["people"])
     yield from people.demand(net.node(1), net.node(2), net.node(3), receiver, expected["people"])
     # The sample of 0.3.0 has none.
     if "ended" in expected:
         yield from revived(net, expected["ended"])
+    # Nor has that of 0.4.0.
+    if "community" in expected:
+        yield from community_faults(net, expected["community"])
 
 
 def reopen(program: Path, kept: Path) -> None:

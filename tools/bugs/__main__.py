@@ -33,8 +33,9 @@ def arguments() -> argparse.Namespace:
     return parser.parse_intermixed_args()
 
 
-def built(commit: str) -> str:
-    return subprocess.check_output([sys.executable, "-m", "tools.check.releases", commit], text=True).strip()
+def built(*commit: str) -> str:
+    """With no commit, the last release."""
+    return subprocess.check_output([sys.executable, "-m", "tools.check.releases", *commit], text=True).strip()
 
 
 def main() -> int:
@@ -51,6 +52,7 @@ def main() -> int:
         sys.exit("no case matches")
     os.chdir(HERE.parents[1])
     releases = {commit: built(commit) for commit in {it.release for it in cases} if commit}
+    last = built() if releases else ""
     stop = threading.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: stop.set())
@@ -63,7 +65,7 @@ def main() -> int:
         if case.in_memory:
             env["TMPDIR"] = "/dev/shm"
         if case.release:
-            env["LEDGERPOST_OLD"] = releases[case.release]
+            env |= {"LEDGERPOST_OLD": releases[case.release], "LEDGERPOST_LAST": last}
         began, command = (
             time.monotonic(),
             [sys.executable, "-Bum", f"{__package__}.cases.{case.script.stem}", *case.options],

@@ -236,9 +236,7 @@ def demand(here: Node, there: Node, afar: Node, receiver: Receiver, past: Json) 
     tokens, private, public = past["tokens"], past["rooms"]["private"], past["rooms"]["public"]
     cat, dan, eve = Person.at(here, tokens["cat"]), Person.at(there, tokens["dan"]), Person.at(there, tokens["eve"])
     moved = Person.new(afar, "dan-" + past["views"]["dan"]["account"][:8])
-    # A node of 0.4.0 knows no `keep`, and takes the account from nobody.
-    knows_keep = moved.attempt("import", account=past["export"], keep=True)[0] != 400
-    moved("import", account=past["export"], **({"keep": True} if knows_keep else {}))
+    moved("import", account=past["export"], keep=True)
     then = portable(past["views"]["dan"])
     until(PATIENCE, lambda: not any(changes(portable(moved.view()), then, "")))
     yield from changes(portable(moved.view()), then, "the imported account")
@@ -265,10 +263,13 @@ def demand(here: Node, there: Node, afar: Node, receiver: Receiver, past: Json) 
         yield "the webhook hears of a room at the level `none`"
 
     eve("accept", invitation=past["views"]["eve"]["invitations"][0]["id"])
-    fay = Person.at(here, Person(here)("sign_up", code=past["code"], name="fay")["token"])
+    if past["code"]:
+        fay = Person.at(here, Person(here)("sign_up", code=past["code"], name="fay")["token"])
+        if Person(here).attempt("sign_up", code=past["code"], name="gil")[0] // 100 == 2:
+            yield "a sign-up link has forgotten a use"
+    else:
+        fay = Person.new(here, "fay")
     fay("join", link=past["link"])
-    if Person(here).attempt("sign_up", code=past["code"], name="gil")[0] // 100 == 2:
-        yield "a sign-up link has forgotten a use"
 
     def ids(person: Person) -> set[str]:
         return {it["id"] for it in person("messages", room=private)["messages"]}

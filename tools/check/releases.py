@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-# 0.4.0, to which this source must link.
-LATEST = "97f9fa98"
+# 0.5.0, to which this source must link.
+LATEST = "15e1cbd8"
 # 0.3.0. What is older in a sample or a pin is as this release had it.
 FIRST_PINNED = "3d626c98"
 # Each has a folder for each release, with what that stored or sent.

@@ -14,33 +14,49 @@ use crate::overlay::twin::Twin;
 use crate::overlay::{Hearsay, Whereabouts};
 use crate::standstill::Standstill;
 use crate::wire::frame::{Halt, PROTOCOL};
+use crate::wire::meeting::Software;
 
 /// After this long, a node serves with the neighbours that it has, since others may be down.
 const LINKING: Duration = Duration::from_secs(4);
 
-/// The nodes that have lately answered a dial in another link protocol.
+/// Why this node cannot link to another that runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mismatch {
+    /// It speaks this link protocol.
+    Protocol(u16),
+    /// Its release is from before [`Software::EARLIEST`].
+    Outdated,
+}
+
+/// The nodes that this one has lately failed to link to for their release.
 #[derive(Default)]
-pub struct Mismatches(Map<SocketAddr, (Instant, u16)>);
+pub struct Mismatches(Map<SocketAddr, (Instant, Mismatch)>);
 
 impl Mismatches {
     const MAX: usize = 64;
     const KEPT: Duration = Duration::from_secs(300);
 
-    pub fn note(&mut self, now: Instant, address: SocketAddr, protocol: u16) {
+    pub fn note(&mut self, now: Instant, address: SocketAddr, cause: Mismatch) {
         self.0.shift_remove(&address);
-        self.0.shift_insert(0, address, (now, protocol));
+        self.0.shift_insert(0, address, (now, cause));
         self.0.truncate(Self::MAX);
     }
 
     fn describe(&self, now: Instant, links: &Links) -> Option<String> {
         let is_linked = |at| links.all().any(|it| it.reached_at == at || it.address == Some(at));
         let mut all = self.0.iter().filter(|(at, it)| now - it.0 < Self::KEPT && !is_linked(**at));
-        let (address, &(_, protocol)) = all.next()?;
-        let who = match all.filter(|(_, it)| it.1 == protocol).count() {
-            0 => format!("the node at {address} runs but speaks"),
-            more => format!("the node at {address} and {more} more run but speak"),
+        let (address, &(_, cause)) = all.next()?;
+        let (who, s) = match all.filter(|(_, it)| it.1 == cause).count() {
+            0 => (format!("the node at {address}"), "s"),
+            more => (format!("the node at {address} and {more} more"), ""),
         };
-        Some(format!("{who} {}", mismatch(protocol)))
+        let earliest = Software::EARLIEST.version();
+        Some(match cause {
+            Mismatch::Protocol(it) => format!("{who} run{s} but speak{s} {}", mismatch(it)),
+            Mismatch::Outdated => format!(
+                "{who} run{s} a release from before {earliest}, to which this one does not link; upgrade all nodes to {earliest} first"
+            ),
+        })
     }
 }
 

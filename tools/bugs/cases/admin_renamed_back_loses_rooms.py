@@ -11,7 +11,7 @@ from ..drivers.programs import BINARY, old_release
 from ..drivers.steps import CONTROL, finish
 
 with Network() as net:
-    net.start(3)
+    net.start_mixed()
     net.program = old_release()
     home = net.launch("home")
     home.program = BINARY

@@ -1,6 +1,6 @@
-"""A room's level of notifications must outlast going back to 0.4.0 and upgrading again, as its name and rooms do.
+"""A room's level of notifications must outlast going back to 0.5.0 and upgrading again, as its name and rooms do.
 
-The level is set under this release. With --control the node is restored from the same copy, but never runs 0.4.0 again.
+The level is set under this release. With --control the node is restored from the same copy, but never runs 0.5.0 again.
 """
 
 import shutil

@@ -4,7 +4,7 @@ One of six stores is stopped, and its folder is imported at once, before repair 
 for a new retention. A message and its deletion are in different topics, so for some rooms it renews only the message. Once the deletion has
 expired, whoever joins the room is shown the message. The retention is 60 s, and all clocks are right.
 
---old: the other stores run 0.4.0. --control: the store is stopped, and nothing is imported.
+--old: the other stores run 0.5.0. --control: the store is stopped, and nothing is imported.
 """
 
 import sys

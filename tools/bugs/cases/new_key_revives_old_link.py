@@ -18,7 +18,7 @@ from ..drivers.programs import BINARY, old_release
 from ..drivers.steps import CONTROL, assume, finish, within
 
 with OperatedNetwork() as net:
-    net.stores()
+    net.mixed_stores()
     net.invite("old")
     old = net.join("old", "old", None)
     if not CONTROL:

@@ -18,7 +18,7 @@ from ..drivers.steps import CONTROL, assume, finish, within
 
 def revived(case: str) -> bool:
     with OperatedNetwork() as net:
-        net.stores()
+        net.mixed_stores()
         net.invite("home")
         home = net.join("home", "home", None)
         if not CONTROL:

@@ -14,7 +14,7 @@ from ..drivers.people import Person
 from ..drivers.steps import CONTROL, finish, need, within
 
 with Network() as net:
-    new, old = net.start(3)[0], net.old_relay()
+    new, old = net.start_mixed(1)[-1], net.old_relay()
     ada, moved = Person(old, "ada"), Person(new, "ada")
     bob = Person(new, "bob")
     ada.do("rename", name="Former")

@@ -12,7 +12,7 @@ from ..drivers.programs import BINARY
 from ..drivers.steps import CONTROL, finish, need
 
 with Network() as net:
-    new, old = net.start(3)[0], net.old_relay()
+    new, old = net.start_mixed(1)[-1], net.old_relay()
     eve, spare = Person(old, "eve"), Person(old, "spare")
     eve.room("Garden", kind="public")
     joined, body = num(eve.do("me")["rooms"][0]["read"]), from_text(eve.do("export")["account"])

@@ -11,7 +11,7 @@ from ..drivers.programs import BINARY
 from ..drivers.steps import CONTROL, finish, need
 
 with Network() as net:
-    net.start(3)
+    net.start_mixed()
     home = net.old_relay(edit=lambda text: text.replace("\n[api]\n", '\n[api]\nadmin_name = "ops"\n'))
     admin, config = Person(home, "ops", home.token), home.config
     admin.room("Garden")

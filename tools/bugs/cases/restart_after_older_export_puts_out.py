@@ -12,7 +12,7 @@ from ..drivers.people import Person
 from ..drivers.steps import CONTROL, finish, need, within
 
 with Network() as net:
-    *_, new = net.start(3, 1)
+    *_, new = net.start_mixed(1)
     home = net.old_relay()
     ada, bob = Person(home, "ada"), Person(home, "bob")
     export = bob.do("export")["account"]

@@ -19,7 +19,7 @@ from ..drivers.programs import BINARY, old_release
 from ..drivers.steps import CONTROL, assume, finish, within
 
 with OperatedNetwork() as net:
-    net.stores()
+    net.mixed_stores()
     net.invite("home")
     home = net.join("home", "home", None)
     home.program = old_release()

@@ -25,7 +25,7 @@ from ..drivers.programs import BINARY, old_release
 from ..drivers.steps import CONTROL, assume, finish, say, within
 
 with OperatedNetwork() as net:
-    a, b, _ = net.stores()
+    a, b, _ = net.mixed_stores() if "--old" in sys.argv else net.stores()
     net.invite("relay")
     relay = net.join("relay", "relay", None)
     relay.program = old_release() if "--old" in sys.argv else BINARY

@@ -13,7 +13,7 @@ from ..drivers.programs import old_release
 from ..drivers.steps import CONTROL, need, within
 
 with Network() as net:
-    home, *_ = net.start(3, irc=False)
+    *_, home = net.start_mixed(1)
     net.program = old_release()
     old = net.launch("old", irc=False)
     ready(old)

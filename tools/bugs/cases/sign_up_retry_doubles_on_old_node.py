@@ -15,7 +15,7 @@ from ..drivers.proxies import Proxy
 from ..drivers.steps import CONTROL, finish, need, within
 
 with Network() as net:
-    *_, here = net.start(3, 1)
+    *_, here = net.start_mixed(1)
     home = here if CONTROL else net.old_relay()
     code, line = Person(home, "admin", home.token).do("sign_up_link", uses=2)["code"], Proxy(home.api)
 

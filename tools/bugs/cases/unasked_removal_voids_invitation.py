@@ -12,7 +12,7 @@ from ..drivers.people import Person
 from ..drivers.steps import CONTROL, finish
 
 with Network() as net:
-    *_, here, there = net.start(3, 2)
+    *_, here, there = net.start_mixed(2)
     ada, bob, cy, mo = Person(net.old_relay(), "ada"), Person(here, "bob"), Person(here, "cy"), Person(there, "mo")
     room = ada.room("Garden", bob, cy, mo)
     for it in [bob] if CONTROL else [bob, mo]:

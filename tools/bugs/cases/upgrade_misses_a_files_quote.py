@@ -16,7 +16,7 @@ from ..drivers.programs import BINARY
 from ..drivers.steps import CONTROL, finish, need, within
 
 with Network() as net:
-    store, *_ = net.start(3)
+    store, *_ = net.start_mixed()
     old = net.old_relay()
     ada, bob = Person(old, "ada"), Person(store, "bob")
     room = ada.room("Garden", bob)

@@ -13,7 +13,7 @@ from ..drivers.programs import BINARY
 from ..drivers.steps import CONTROL, finish
 
 with Network() as net:
-    net.start(3)
+    net.start_mixed()
     home = net.old_relay()
     ada, bob = Person(home, "ada"), Person(home, "bob")
     room = ada.room("Garden", bob)

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Self, TypedDict, Unpack
 
 from .node import Node, ready
-from .programs import BINARY, old_release, run
+from .programs import BINARY, last_release, old_release, run
 from .steps import assume
 
 HOST = "127.0.0.1"
@@ -151,6 +151,13 @@ class Network:
         ready(*nodes)
         time.sleep(2)
         return nodes
+
+    def start_mixed(self, relays: int = 0) -> list[Node]:
+        """Three stores that a relay of any release can use, and so many relays of this build."""
+        stores = self.start(3, program=last_release())
+        own = [self.launch(f"relay{number}") for number in range(relays)]
+        ready(*own)
+        return stores + own
 
     def old_relay(self, edit: Callable[[str], str] = str) -> Node:
         """A relay that runs the case's earlier release."""

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .network import Network
 from .node import Node
-from .programs import BINARY, Done, ledgerpost
+from .programs import BINARY, Done, last_release, ledgerpost
 from .steps import assume, each, say, within
 
 Refusals = Counter[tuple[str, int, str | None]]
@@ -50,6 +50,12 @@ class OperatedNetwork(Network):
         nodes = [self.node(name, "20GB", settings, everywhere) for name in "abcdefgh"[:count]]
         assume(self.all_ready(60), "the stores did not become ready")
         return nodes
+
+    def mixed_stores(self) -> list[Node]:
+        """Three that a relay of any release can use."""
+        later, self.program = self.program, last_release()
+        stores, self.program = self.stores(), later
+        return stores
 
     def add_store(self, name: str, operator: str = "", *flags: str, wait: float = 40) -> Node:
         """Invites the operator if need be, joins, starts, and gives the store some time to become ready."""

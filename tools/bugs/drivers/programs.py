@@ -17,6 +17,11 @@ def old_release() -> Path:
     return Path(os.environ["LEDGERPOST_OLD"]).resolve()
 
 
+def last_release() -> Path:
+    """It links both to this build and to earlier releases, which this build turns away."""
+    return Path(os.environ["LEDGERPOST_LAST"]).resolve()
+
+
 def ledgerpost(*args: object, program: Path = BINARY, cwd: Path | None = None, timeout: float | None = None) -> Done:
     words = [str(it) for it in (program, *args)]
     try:

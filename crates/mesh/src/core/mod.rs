@@ -36,7 +36,7 @@ use crate::calls::OpenCalls;
 use crate::chapters::Chapters;
 use crate::client::Client;
 use crate::clocks::Clocks;
-use crate::health::Mismatches;
+use crate::health::{Mismatch, Mismatches};
 use crate::keeper::Keeper;
 use crate::keeper::auditor::Auditor;
 use crate::link::Links;
@@ -267,7 +267,7 @@ impl Core {
                 })
             }
             Input::OtherVersion { address, protocol } => {
-                self.mismatches.note(self.now.instant, address, protocol)
+                self.mismatches.note(self.now.instant, address, Mismatch::Protocol(protocol))
             }
             Input::DialFailed { address } => self.on_dial_failed(address),
             Input::KnockAnswered { address } => self.overlay.on_knock_answered(now, address),

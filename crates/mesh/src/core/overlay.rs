@@ -2,6 +2,7 @@
 
 use super::Core;
 use super::saved::Shelf;
+use crate::health::Mismatch;
 use crate::machine::{LinkId, Output};
 use crate::overlay::{Action, Context, Overlay};
 
@@ -40,6 +41,9 @@ impl Core {
             Action::Replay(id, frame) => self.on_frame(id, frame),
             Action::Probe(id) => self.probe(id),
             Action::Unanswered(address) => self.on_unanswered(address),
+            Action::Outdated(address) => {
+                self.mismatches.note(self.now.instant, address, Mismatch::Outdated)
+            }
             Action::Shortcut(id) => self.streams_on_shortcut(id),
             Action::Revoked(call, result) => self.on_revoked(call, result),
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),

@@ -86,6 +86,15 @@ impl Overlay {
 
     fn on_hello(&mut self, cx: &mut Context, id: LinkId, greeting: &Greeting, hello: Hello) {
         let (peer, now, directory) = (greeting.peer, cx.now.instant, cx.gossip.directory().clone());
+        if hello.software.is_outdated() {
+            // Anybody can say so, and only a member is worth an operator's attention.
+            let is_member = |it| directory.verify(&self.charter, it, &peer).is_ok();
+            if hello.credential.as_ref().is_some_and(is_member) {
+                self.actions.push_back(Action::Outdated(greeting.reached_at));
+            }
+            self.tell_place(id, Welcome::NoRoom, Contacts::new());
+            return self.close(cx, id, "its release is too old");
+        }
         let agreed = hello.checkpoint == cx.ledger.last_checkpoint(&peer);
         let wanted = self.wanted.contains(&peer);
         let newcomer = hello.directory == 0 && !greeting.dialed;

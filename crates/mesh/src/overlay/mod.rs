@@ -118,6 +118,8 @@ pub enum Action {
     Probe(LinkId),
     /// Nobody has answered a knock there, which stood for a dial.
     Unanswered(SocketAddr),
+    /// The member there was turned away, since it runs too old a release.
+    Outdated(SocketAddr),
     /// A shortcut that we wanted can now be asked for streams.
     Shortcut(LinkId),
     /// The revocation of this call is in the directory, or has been refused.

@@ -87,7 +87,7 @@ impl Rig {
 
     fn hello(&self, node: usize) -> Hello {
         Hello {
-            software: <_>::default(),
+            software: crate::wire::meeting::Software::ours(),
             credential: Some(self.nodes[node].1.clone()),
             introduction: <_>::default(),
             address: Some(address(node)),

@@ -29,12 +29,15 @@ pub struct Hello {
 /// What a node runs, by its own word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Software {
-    /// Major, minor and patch. It is only shown to operators.
+    /// Major, minor and patch.
     pub release: [u16; 3],
     pub abilities: Abilities,
 }
 
 impl Software {
+    /// The earliest release that this one links to, which is the one before.
+    pub const EARLIEST: Self = Self { release: [0, 5, 0], abilities: Abilities(0) };
+
     pub fn ours() -> Self {
         let parts = [
             env!("CARGO_PKG_VERSION_MAJOR"),
@@ -47,6 +50,10 @@ impl Software {
     /// Whether a link to such a node may use `needed`, since both ends have it.
     pub fn shares(&self, needed: Abilities) -> bool {
         self.abilities.contains(needed) && Abilities::OURS.contains(needed)
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.release < Self::EARLIEST.release
     }
 
     pub fn version(&self) -> String {
@@ -76,7 +83,7 @@ pub enum Note {
     Deposit {
         whole: bool,
         contacts: Vec<Contact>,
-        /// Differs at every start. Release 0.3.0 names none.
+        /// Differs at every start.
         #[serde(default)]
         process: Option<Process>,
     },
@@ -119,7 +126,7 @@ pub enum Note {
     Custody(Custody),
 }
 
-/// What is said of the copies of a node's checkpoints that its custodians keep. Release 0.4.0 skips it.
+/// What is said of the copies of a node's checkpoints that its custodians keep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Custody {
     /// The versions that their owner has, by peer. Answered once on a link.

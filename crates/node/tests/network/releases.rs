@@ -161,7 +161,7 @@ async fn goes_on(folder: &Path) {
 /// One test, since the saved directory fixes the ports.
 #[tokio::test]
 async fn a_network_that_an_earlier_release_ran_goes_on_after_a_stop_or_a_power_cut() {
-    for release in ["4ed7657", "04958a8", "3d626c98", "97f9fa98"] {
+    for release in ["4ed7657", "04958a8", "3d626c98", "97f9fa98", "15e1cbd8"] {
         goes_on(copy_of(release).path()).await;
 
         let folder = copy_of(release);

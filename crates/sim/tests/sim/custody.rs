@@ -139,14 +139,14 @@ fn custodians_that_lost_their_copies_are_given_them_again() {
     assert_kept(&mut world, ends, &signed);
 }
 
-/// Knows nothing of copies, as release 0.4.0.
-struct Earlier;
+/// Keeps no copies, and leaves none.
+struct Careless;
 
 fn is_custody(frame: &Frame) -> bool {
     matches!(frame, Frame::Overlay(note) if matches!(**note, Note::Custody(_)))
 }
 
-impl Filter for Earlier {
+impl Filter for Careless {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
         if !matches!(&input, Input::Frame { frame, .. } if is_custody(frame)) {
             pass.inward(input);
@@ -161,12 +161,12 @@ impl Filter for Earlier {
 }
 
 #[test]
-fn one_end_and_two_of_its_custodians_that_have_upgraded_are_enough() {
+fn one_end_and_two_of_its_custodians_are_enough() {
     for seed in 0..4 {
         let mut world = World::new(settings(seed, 7));
-        let upgraded = custodians(&world, world.relays()[0]).split_off(3);
-        for store in world.stores().into_iter().filter(|it| !upgraded.contains(it)) {
-            let build = |setup, now| filter(Box::new(Core::new(setup, now)), Earlier);
+        let careful = custodians(&world, world.relays()[0]).split_off(3);
+        for store in world.stores().into_iter().filter(|it| !careful.contains(it)) {
+            let build = |setup, now| filter(Box::new(Core::new(setup, now)), Careless);
             world.set_build(store, Arc::new(build));
         }
         world.nodes().for_each(|node| world.start(node));

@@ -1,6 +1,10 @@
 //! A node says what keeps it from its work, and so do its refusals.
 
-use base::Refusal;
+use std::sync::Arc;
+
+use base::{Now, Refusal};
+use checker::adversary::{Filter, Pass, filter};
+use mesh::{Core, Frame, Output};
 use sim::{Node, World};
 
 use crate::{SECOND, lossy, offer, outcomes, topic};
@@ -163,5 +167,34 @@ fn an_idle_relay_knows_of_too_few_stores_before_its_first_publish() {
         let asked = world.now();
         assert_eq!(world.publish(relay, &topic(0), b"m").err(), Some(Refusal::Unreachable));
         assert!(world.now() - asked < SECOND / 2, "{stores} stores");
+    }
+}
+
+/// Claims that release in its hellos.
+struct Claims([u16; 3]);
+
+impl Filter for Claims {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Hello(hello), .. } = &mut output {
+            hello.software.release = self.0;
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn only_a_release_from_before_the_last_is_turned_away_and_the_step_is_named() {
+    // Release 0.4.0 calls itself 0.3.0.
+    for (release, is_taken) in [([0, 3, 0], false), ([0, 5, 0], true), ([1, 0, 0], true)] {
+        let mut world = World::new(lossy(1, 3, 1));
+        let relay = world.relays()[0];
+        let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Claims(release));
+        world.set_build(relay, Arc::new(build));
+        world.nodes().for_each(|node| world.start(node));
+        world.run_for(20 * SECOND);
+        assert_eq!(world.publish(relay, &topic(0), b"m").is_ok(), is_taken);
+        world.publish(Node(0), &topic(0), b"m").unwrap();
+        let mut warnings = world.stores().into_iter().filter_map(|it| world.status(it).warning);
+        assert_eq!(warnings.any(|it| it.contains("upgrade all nodes to 0.5.0 first")), !is_taken);
     }
 }

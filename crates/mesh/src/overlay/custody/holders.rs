@@ -16,7 +16,7 @@ pub struct Holders {
 }
 
 struct Holder {
-    /// Release 0.4.0 never does.
+    /// Until it has, another custodian takes its place.
     has_answered: bool,
     unsent: Set<NodeId>,
     due: Instant,
@@ -107,7 +107,7 @@ mod tests {
         NodeId([number; 32])
     }
 
-    /// The first is of an earlier release.
+    /// The first has not answered.
     fn linked() -> Holders {
         let mut holders = Holders::default();
         ALL.into_iter().for_each(|it| assert!(holders.asks(it) && !holders.asks(it)));
