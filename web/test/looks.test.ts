@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { composer, joined, linkFor, reaches } from "./chat-page.ts";
 import { eventually } from "./cluster.ts";
-import { connect, shows, startNetwork } from "./rooms-page.ts";
+import { connect, press, shows, startNetwork } from "./rooms-page.ts";
 
 const { cluster, relay, store, pair } = await startNetwork();
 
@@ -116,4 +116,29 @@ test("Markdown makes only its few elements, and loses no text", async (t) => {
   // Enter does not send from within a block of code.
   await composer(bob.page).pressSequentially("```\none\ntwo\n```\n");
   await ada.page.locator("pre", { hasText: "one\ntwo" }).waitFor();
+});
+
+test("a message or a name that cannot be drawn stops no other, and can be deleted", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  ada.page.removeAllListeners("pageerror");
+  await ada.page.evaluate(`
+    window.Text = new Proxy(Text, {
+      construct(Text, [data]) {
+        if (data.includes("poison")) throw new Error("a fault in drawing");
+        return new Text(data);
+      },
+    })`);
+  const notice = "A message that this page cannot show";
+  for (const text of ["before", "poison"]) await bob.api.call("send", { room, text });
+  for (const name of ["poison", "Bob"]) {
+    await bob.api.call("rename", { name });
+    await bob.api.call("send", { room, text: "after" });
+  }
+  await shows(ada.page, ["before", notice, notice, "after"]);
+  const row = ada.page.locator("main .message").nth(1);
+  await row.hover();
+  await row.getByRole("button", { name: "Actions" }).click();
+  await press(ada.page, "Delete");
+  await press(ada.page, "Delete");
+  await shows(ada.page, ["before", notice, "after"]);
 });

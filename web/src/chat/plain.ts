@@ -7,10 +7,8 @@ const JOINING = String.raw`[\p{M}\p{Cf}\p{Grapheme_Extend}\p{Emoji_Modifier}\u0e
 const PILE = new RegExp(`(${JOINING}{30})(${JOINING}+)`, "u");
 /** A web address with no user's name in it. It may have brackets in pairs, and ends in no punctuation. */
 const PLAIN = String.raw`[^\s\p{C}<>"()\[\]\x60«»‹›…、。，！？：；）」』】》]`;
-export const ADDRESS = new RegExp(
-  String.raw`\b(https?://(?![^\s/?#]*@)(?:${PLAIN}|\((?:${PLAIN}|[\[\]])*\)|\[(?:${PLAIN}|\[${PLAIN}*\])*\])+(?<![.,;:!?'*“”‘’]))`,
-  "u",
-);
+export const BARE_ADDRESS = String.raw`https?://(?![^\s/?#]*@)(?:${PLAIN}|\((?:${PLAIN}|[\[\]])*\)|\[(?:${PLAIN}|\[${PLAIN}*\])*\])+(?<![.,;:!?'*“”‘’])`;
+const ADDRESS = new RegExp(String.raw`\b(${BARE_ADDRESS})`, "u");
 
 export const plain = (text: string) => unpiled(text, linked);
 

@@ -2,7 +2,7 @@
 
 import { withoutMarks } from "../chat/markdown.ts";
 import { avatar, clock, day, delayed, RUN_MS, unsentRow } from "../chat/rows.ts";
-import { textOf } from "../chat/text.ts";
+import { contained, textOf } from "../chat/text.ts";
 import type { Fold } from "../client/community.ts";
 import type { Quote, Reaction, Room } from "../client/rooms.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
@@ -97,7 +97,16 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
         ? element
         : group
           ? foldedRow(account, message, group)
-          : row(account, room, message, context),
+          : contained(
+              () => row(account, room, message, context),
+              (notice) =>
+                h(
+                  "article",
+                  { class: "message", "data-key": message.id },
+                  notice,
+                  more(account, room, message),
+                ),
+            ),
     ];
   });
   const [{ me }, last] = [account, timeline.messages.at(-1)];
@@ -203,22 +212,25 @@ function row(account: Account, room: Room, message: Row, context: Context): Elem
       button(replies > 1 ? `${count(replies)} replies` : "1 reply", openThread, {
         class: "replies",
       }),
-    button("⋯", () => showActions(account, room, message), {
-      class: "quiet more",
-      "aria-label": "Actions",
-      "aria-haspopup": "dialog",
-    }),
+    more(account, room, message),
   );
 }
+
+const more = (account: Account, room: Room, message: Row) =>
+  button("⋯", () => showActions(account, room, message), {
+    class: "quiet more",
+    "aria-label": "Actions",
+    "aria-haspopup": "dialog",
+  });
 
 function heading(
   { name, account, via }: Pick<Row, "name" | "account" | "via">,
   sender: Child,
   time: Date,
-  more?: Child,
+  extra?: Child,
 ): Element {
   const id = idIfAlike({ name, account });
-  return h("header", {}, avatar(name, account), sender, id, viaLabel(via), clock(time), more);
+  return h("header", {}, avatar(name, account), sender, id, viaLabel(via), clock(time), extra);
 }
 
 export const viaLabel = (via?: string | null) => via && h("span", "via", "via ", h("bdi", {}, via));
