@@ -71,6 +71,8 @@ fn read(files: &Tls) -> Result<[Vec<u8>; 2]> {
 }
 
 fn acceptor(files: &Tls, [chain, key]: &[Vec<u8>; 2]) -> Result<TlsAcceptor> {
+    // Some editors begin a file with a byte order mark.
+    let [chain, key] = [chain, key].map(|it| it.strip_prefix("\u{feff}".as_bytes()).unwrap_or(it));
     let chain = CertificateDer::pem_slice_iter(chain)
         .collect::<Result<Vec<_>, _>>()
         .ok()

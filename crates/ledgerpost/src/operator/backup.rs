@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use node::Config;
 
 use super::invitation_file::ensure_absent;
 use super::print::say;
@@ -41,28 +42,48 @@ pub fn run(Args { folder, target }: Args) -> Result<()> {
             count += 1;
         }
     }
-    let token = config.api.token.is_none().then_some(&config.api.token_file);
-    let named = [Some(&config.key), Some(&config.charter), config.credential.as_ref(), token];
-    let mut apart = Vec::from_iter(named.into_iter().flatten().map(|it| config.resolve(it)));
-    let home = config.home.join(".").canonicalize()?;
-    apart.retain(|it| {
-        it.exists() && durable::folder_of(it).canonicalize().is_ok_and(|it| it != home)
-    });
-    for path in &apart {
-        // Under its whole path, since two may have one name.
-        let from = path.canonicalize()?;
-        let to = draft.path().join(ELSEWHERE).join(from.strip_prefix("/")?);
-        durable::create_folder(durable::folder_of(&to))?;
-        copy(&from, &to).with_context(|| format!("cannot copy {}", path.display()))?;
-        count += 1;
+    let (home, mut is_apart) = (config.home.join(".").canonicalize()?, false);
+    for path in named_files(&config).map(|it| config.resolve(it)) {
+        if durable::unless_absent(&path, path.metadata())?.is_none() {
+            continue;
+        }
+        let place = place_of(&path, &home)?;
+        let to = draft.path().join(&place);
+        if !to.exists() {
+            durable::create_folder(durable::folder_of(&to))?;
+            copy(&path, &to).with_context(|| format!("cannot copy {}", path.display()))?;
+            is_apart |= place.starts_with(ELSEWHERE);
+            count += 1;
+        }
     }
     File::open(draft.path())?.sync_all()?;
     fs::rename(draft.path(), &folder)?;
     durable::sync_name(&folder)?;
-    if !apart.is_empty() {
-        say!("The files that the config names in other folders are under {ELSEWHERE}/.")?;
+    if is_apart {
+        say!("The files that the config names outside its folder are under {ELSEWHERE}/.")?;
     }
     Ok(say!("Copied {count} files into {}. Keep it secret.", folder.display())?)
+}
+
+/// All that a start reads by a path in the config, but for the data folder.
+fn named_files(config: &Config) -> impl Iterator<Item = &PathBuf> {
+    let token = config.api.token.is_none().then_some(&config.api.token_file);
+    let optional = [config.credential.as_ref(), config.directory.as_ref(), token];
+    let tls = config.api.tls.iter().chain(config.irc.iter().flat_map(|it| &it.tls));
+    let required =
+        tls.flat_map(|it| [&it.certificate, &it.key]).chain([&config.key, &config.charter]);
+    required.chain(optional.into_iter().flatten())
+}
+
+/// Where a backup of `home` keeps a file. One from outside is under its whole path, since two may have one name.
+/// A link to it keeps its own name, which is the one that the config knows.
+fn place_of(path: &Path, home: &Path) -> Result<PathBuf> {
+    let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
+    let whole = durable::folder_of(path).canonicalize()?.join(name);
+    Ok(match whole.strip_prefix(home) {
+        Ok(inside) => inside.to_owned(),
+        Err(_) => Path::new(ELSEWHERE).join(whole.strip_prefix("/")?),
+    })
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
