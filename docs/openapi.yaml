@@ -1605,6 +1605,17 @@ paths:
                 properties:
                   admin_used: { $ref: "#/components/schemas/Amounts" }
                   more: { type: boolean, description: "Further users follow. Left out if none do." }
+                  disclosures:
+                    type: array
+                    description: Who was reset or had an account exported, with the last time of each, the latest first. Left out with `after`.
+                    items:
+                      type: object
+                      required: [name, revoked, reset_at, exported_at]
+                      properties:
+                        name: { type: string }
+                        revoked: { type: boolean }
+                        reset_at: { type: [string, "null"], format: date-time }
+                        exported_at: { type: [string, "null"], format: date-time }
                   users:
                     type: array
                     items:
@@ -1613,6 +1624,7 @@ paths:
                       properties:
                         quota: { $ref: "#/components/schemas/Amounts" }
                         used: { $ref: "#/components/schemas/Amounts" }
+                        added_at: { $ref: "#/components/schemas/Time" }
                         over_quota: { type: boolean, description: "Past a quota, or past their part of the node's allowance." }
         default: { $ref: "#/components/responses/Error" }
     post:
@@ -1698,7 +1710,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: joinSiblings
-      summary: Make this node a sibling of those that have the secret. After a 503, repeat it. Admin only.
+      summary: The node's part of `ledgerpost sibling add`. Admin only, and only with the node's files.
       requestBody:
         required: true
         content:
@@ -1706,8 +1718,9 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [secret, url]
+              required: [secret, url, proof]
               properties:
+                proof: { type: string, description: "The command makes it with the node's key." }
                 secret: { type: string }
                 url: { type: string, description: Where users reach this node. }
       responses:
@@ -1727,7 +1740,7 @@ paths:
   /v1/siblings-secret:
     post:
       operationId: siblingsSecret
-      summary: Get the secret with which other nodes become siblings of this one. Admin only.
+      summary: The node's part of `ledgerpost sibling secret`. Admin only, and only with the node's files.
       requestBody:
         required: true
         content:
@@ -1735,14 +1748,16 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              required: [proof]
               properties:
+                proof: { type: string, description: "The command makes it with the node's key." }
                 url: { type: [string, "null"], description: "Where users reach this node, the first time and when that changes." }
       responses:
         "200":
-          description: It opens all users' accounts.
+          description: The node is listed, and `users.key` has the secret with this id.
           content:
             application/json:
-              schema: { type: object, additionalProperties: false, required: [secret], properties: { secret: { type: string } } }
+              schema: { type: object, additionalProperties: false, required: [id], properties: { id: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/users-confirmation:

@@ -109,6 +109,10 @@ pub struct Reset {
 pub const REVOCATIONS_OWED: &str = "the network has yet to store a token's revocation, so restoring \
     this machine from a backup could revive it. The node keeps trying";
 
+/// What follows a replacement of the admin token, if the node has been a sibling under 0.5.0.
+pub const SECRET_CHANGED: &str = "the old admin token may have fetched the siblings' secret, so that has \
+    changed too. Write a new file with `ledgerpost sibling secret FILE --url URL`, and make a new backup";
+
 /// What a node means by `users_restored` in its status.
 pub const USERS_RESTORED: &str = "this node cannot tell whether all revocations have reached it, so it \
     keeps users out; check `ledgerpost user list`, then run `ledgerpost user confirm`";
@@ -120,6 +124,18 @@ pub struct Accounts {
     /// Further users follow the last of these. [`Endpoint::accounts`] gets them all.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub more: bool,
+    /// The latest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disclosures: Vec<Disclosure>,
+}
+
+/// A user who has been reset, or whose account has been exported, with the last time of each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Disclosure {
+    pub name: String,
+    pub revoked: bool,
+    pub reset_at: Option<String>,
+    pub exported_at: Option<String>,
 }
 
 /// A user, with what they may use and have used.
@@ -131,6 +147,9 @@ pub struct Account {
     pub used: Amounts,
     /// They are past a quota, or past their part of what the network allows the node.
     pub over_quota: bool,
+    /// Releases before 0.6.0 did not note it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added_at: Option<String>,
 }
 
 /// Bytes in 30 days.

@@ -30,8 +30,8 @@ mod updates;
 pub mod wire;
 
 pub use admin::{
-    Account, Accounts, AddressStatus, Amounts, Checkpoint, Peer, REVOCATIONS_OWED, Reset, Status,
-    USERS_RESTORED, User,
+    Account, Accounts, AddressStatus, Amounts, Checkpoint, Disclosure, Peer, REVOCATIONS_OWED,
+    Reset, SECRET_CHANGED, Status, USERS_RESTORED, User,
 };
 pub use client::Client;
 pub use endpoint::Endpoint;

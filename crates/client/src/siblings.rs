@@ -4,7 +4,7 @@ use hyper::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{Endpoint, Error, NodeId};
+use crate::{Endpoint, Error, Id, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Siblings {
@@ -26,20 +26,22 @@ impl Endpoint {
         self.get("/v1/siblings").await
     }
 
-    /// The secret with which nodes become siblings of this one. The first call must say at which `url` users reach it.
-    pub async fn siblings_secret(&self, url: Option<&str>) -> Result<String, Error> {
+    /// The node's part of `ledgerpost sibling secret`. Returns the id of the secret.
+    #[doc(hidden)]
+    pub async fn enlist(&self, url: Option<&str>, proof: &str) -> Result<Id<32>, Error> {
         #[derive(Deserialize)]
         struct Answer {
-            secret: String,
+            id: Id<32>,
         }
-        let body = json!({ "url": url }).to_string().into();
+        let body = json!({ "url": url, "proof": proof }).to_string().into();
         let body = self.call(Method::POST, "/v1/siblings-secret", body).await?;
-        Ok(serde_json::from_slice::<Answer>(&body).map_err(Error::protocol)?.secret)
+        Ok(serde_json::from_slice::<Answer>(&body).map_err(Error::protocol)?.id)
     }
 
-    /// Makes this node, which users reach at `url`, a sibling of those that have the `secret`.
-    pub async fn join_siblings(&self, secret: &str, url: &str) -> Result<(), Error> {
-        let body = json!({ "secret": secret, "url": url }).to_string().into();
+    /// That of `ledgerpost sibling add`.
+    #[doc(hidden)]
+    pub async fn join_siblings(&self, secret: &str, url: &str, proof: &str) -> Result<(), Error> {
+        let body = json!({ "secret": secret, "url": url, "proof": proof }).to_string().into();
         self.call(Method::POST, "/v1/siblings", body).await.map(drop)
     }
 

@@ -105,7 +105,7 @@ impl Config {
         home: &Path,
         identity: &base::Identity,
         keep: bool,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         users::set_admin_token(&self.sessions().users, home, identity, keep)
     }
 

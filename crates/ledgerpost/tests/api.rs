@@ -309,9 +309,22 @@ async fn every_documented_operation_answers_as_documented() {
     let topics = json!([{"topic": "general", "after": latest["newer"]}, {"topic": ""}]);
     spec.check(200, post(node, "/v1/updates").json(&json!({ "topics": topics }))).await;
     spec.check(200, post(node, "/v1/users/bob/reset")).await;
-    let secret = post(node, "/v1/siblings-secret").json(&json!({ "url": node.api }));
-    let fields = json!({ "secret": spec.check(200, secret).await["secret"], "url": other.api });
-    spec.check(204, post(other, "/v1/siblings").json(&fields)).await;
+    assert_eq!(spec.check(200, get(node, "/v1/users")).await["disclosures"][0]["name"], "bob");
+    let proof = |node: &Member, secret| {
+        let key = node::files::read_key(&node.config.with_file_name("node.key")).unwrap();
+        users::Prover::new(&key).prove(Some(&node.api), secret)
+    };
+    let offer =
+        |proof| post(node, "/v1/siblings-secret").json(&json!({ "url": node.api, "proof": proof }));
+    spec.check(403, offer(proof(other, None))).await;
+    spec.check(200, offer(proof(node, None))).await;
+    let secret = std::fs::read_to_string(node.config.with_file_name("users.key")).unwrap();
+    let join = |proof| {
+        let fields = json!({ "secret": secret, "url": other.api, "proof": proof });
+        post(other, "/v1/siblings").json(&fields)
+    };
+    spec.check(403, join(proof(other, None))).await;
+    spec.check(204, join(proof(other, Some(&secret)))).await;
     spec.check(200, as_user("/v1/siblings")).await;
     let sibling = format!("/v1/siblings/{}", other.id);
     spec.check(204, request(node, &node.token, Method::DELETE, &sibling)).await;

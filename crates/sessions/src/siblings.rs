@@ -16,6 +16,8 @@ use super::{DEADLINE, Line, Service, too_late};
 const SILENCE: Duration = Duration::from_secs(2);
 /// Before a stream that has ended is opened again.
 const PAUSE: Duration = Duration::from_secs(5);
+/// Siblings whose admin tokens are replaced together change the secret so far apart, lest two changes cross.
+const TURN: Duration = Duration::from_secs(6);
 /// No key opens it.
 const FAREWELL: &[u8] = b"this node has joined siblings";
 
@@ -30,11 +32,13 @@ impl Drop for Streams<'_> {
 }
 
 impl Service {
-    /// The secret with which other nodes become siblings of this one, which users reach at `url`.
-    pub async fn siblings_secret(self: &Arc<Self>, url: Option<String>) -> Result<Key, Refusal> {
+    /// Lets other nodes become siblings of this one, which users reach at `url`. Returns the id of the secret.
+    pub async fn offer_secret(self: &Arc<Self>, url: Option<String>) -> Result<users::Id, Refusal> {
         let url = url.as_deref().map(Siblings::check_url).transpose()?;
+        let settled = self.await_progress(|it| !it.owes_new_secret);
+        tokio::time::timeout(DEADLINE, settled).await.map_err(|_| too_late())?;
         self.enlist(url).await?;
-        self.with_users(Users::key).await
+        self.with_users(Users::save_key).await?
     }
 
     async fn enlist(self: &Arc<Self>, url: Option<String>) -> Result<(), Refusal> {
@@ -86,6 +90,7 @@ impl Service {
         self.read_users().await?;
         self.with_users(move |users| users.remove_sibling(node)).await??;
         self.read_users().await?;
+        self.with_users(Users::save_key).await??;
         // Until the log has been renewed, the new secret alone rebuilds no node.
         let renewed = self.await_progress(|it| !it.has_letter);
         tokio::time::timeout(DEADLINE, renewed).await.map_err(|_| too_late())?;
@@ -159,7 +164,21 @@ impl Service {
                 }
             }
         };
-        tokio::join!(lapses, news);
+        tokio::join!(lapses, news, self.change_exposed_secrets());
+    }
+
+    async fn change_exposed_secrets(self: &Arc<Self>) {
+        let change = async || {
+            self.read_users().await?;
+            self.with_users(Users::change_exposed_secret).await??;
+            self.read_users().await
+        };
+        loop {
+            self.await_progress(|it| it.owes_new_secret).await;
+            tokio::time::sleep(TURN * self.users.siblings().rank(self.id) as u32).await;
+            self.insist(change).await;
+            tracing::warn!("{}", client::SECRET_CHANGED);
+        }
     }
 
     /// Has the log read whenever a sibling writes to it, until a stream ends. That only saves time: nothing

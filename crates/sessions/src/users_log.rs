@@ -176,7 +176,7 @@ impl Service {
     }
 
     /// Tries until it succeeds: sooner when somebody waits for a read, or the log changes.
-    async fn insist<T, F: Future<Output = Result<T, Refusal>>>(
+    pub(super) async fn insist<T, F: Future<Output = Result<T, Refusal>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> T {

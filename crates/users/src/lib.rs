@@ -8,7 +8,7 @@
 //! | `limits`, `usage`, `focus` | their shares of the node's memory, and of its allowance |
 //! | `log` | the records from which all of those follow, and their exchange with the network |
 //! | `store`, `legacy` | the log on disk, and what earlier releases kept there |
-//! | `pass` | who is admitted before the network has been read |
+//! | `pass` | what only somebody on the node's machine can show |
 //! | `metrics_token` | the token that only reads `/metrics` |
 //! | `config`, [`json`] | settings, and encoding |
 
@@ -32,8 +32,8 @@ pub use legacy::revocations_topic;
 pub use limits::{Lease, Pool, Pools, RateLimit, Share, bytes, files_for_silent_receivers};
 pub use log::{Account, Device, Doubt, Id, Key, Replica, Sibling, Subject, TOPICS, hash};
 pub use metrics_token::metrics_token;
-pub use pass::{token_with_pass, vouch_for_new_key};
-pub use store::{USERS_FILE, USERS_KEY_FILE, create_key};
+pub use pass::{Prover, token_with_pass, vouch_for_new_key};
+pub use store::{USERS_FILE, USERS_KEY_FILE, create_key, read_secret};
 pub use usage::{Kind, Quota, Usage};
 pub use user::{Revocable, User};
 pub use users::{Claim, FormerLink, Place, Profile, Progress, Siblings, Users, set_admin_token};

@@ -1,12 +1,16 @@
-//! The two ways in which a token is admitted before the node has read the users' log from the network.
+//! What somebody on the node's own machine can show, and no holder of a token.
 //!
+//! There are two ways in which a token is admitted before the node has read the users' log from the network.
 //! A key that was made minutes ago on this machine has no log. A note in shared memory says so, which is in no
 //! backup, and which the first start uses up. And an admin who has the node's files can show the *pass*.
+//!
+//! The calls that decide who has the siblings' secret, and where users send their tokens, need a *proof* too.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use base::Identity;
+use base::{Identity, codec};
+use client::{Code, Refusal};
 
 use crate::Token;
 
@@ -46,6 +50,33 @@ impl Pass {
         let (token, pass) = text.split_at_checked(text.len().checked_sub(self.text.len())?)?;
         let is_current = blake3::hash(pass.as_bytes()) == blake3::hash(self.text.as_bytes());
         pass.starts_with('~').then_some((token, is_current))
+    }
+}
+
+/// Makes and checks proofs, which take the node's key. One holds only for the fields that it was made for.
+pub struct Prover([u8; 32]);
+
+impl Prover {
+    pub fn new(identity: &Identity) -> Self {
+        Self(blake3::derive_key("ledgerpost proof of a node's files", &identity.seed()[..]))
+    }
+
+    pub fn prove(&self, url: Option<&str>, secret: Option<&str>) -> String {
+        blake3::keyed_hash(&self.0, &codec::encode(&(url, secret))).to_string()
+    }
+
+    /// It compares hashes, so the time taken tells nothing.
+    pub fn check(
+        &self,
+        proof: &str,
+        url: Option<&str>,
+        secret: Option<&str>,
+    ) -> Result<(), Refusal> {
+        if crate::hash(proof) == crate::hash(self.prove(url, secret)) {
+            return Ok(());
+        }
+        let problem = "no token is enough for that; run `ledgerpost sibling` on the node's machine, with its --config";
+        Err(Refusal::new(Code::Forbidden, problem))
     }
 }
 

@@ -13,9 +13,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base::{Identity, Stamp};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
+use serde::{Deserialize, Serialize};
 
 use crate::json;
 use crate::log::{Id, Key, Replica, Standing};
+use crate::users::Remedy;
 
 pub const USERS_FILE: &str = "users.db";
 pub const USERS_KEY_FILE: &str = "users.key";
@@ -26,6 +28,9 @@ const SCHEMA: &str = "
     CREATE TABLE standing (id INTEGER PRIMARY KEY, whole_at INTEGER NOT NULL, is_suspect INTEGER NOT NULL,
         lacks_old_topic INTEGER NOT NULL);
 ";
+/// Release 0.5.0 leaves this table alone, so it can still run on a file in which a command of this one has set a token.
+const NOTES_SCHEMA: &str =
+    "CREATE TABLE IF NOT EXISTS notes (id INTEGER PRIMARY KEY, notes TEXT NOT NULL)";
 /// For another program that has the file, such as a backup.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -39,6 +44,8 @@ pub struct Store {
     saved: usize,
     owed: BTreeSet<usize>,
     standing: (Standing, bool),
+    saved_remedy: Remedy,
+    pub remedy: Remedy,
     /// The id of the key that seals.
     key: Option<Id>,
     /// The revocations that earlier releases published have yet to be read.
@@ -54,6 +61,23 @@ struct Contents {
     keys: Vec<Key>,
     records: Vec<(Vec<u8>, bool)>,
     standing: Option<(Standing, bool)>,
+    remedy: Option<Remedy>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Notes {
+    /// As in the standing, unless 0.5.0 has written that since.
+    whole_at: Option<Stamp>,
+    remedy: Remedy,
+}
+
+/// The secret that has this id, as `sibling add` takes it.
+pub fn read_secret(home: &Path, id: Id) -> Result<String> {
+    let path = home.join(USERS_KEY_FILE);
+    let key = read_key(&path)?.filter(|it| it.id() == id);
+    let problem = || format!("{} is not the key that the node runs with", path.display());
+    Ok(json::encode(&key.with_context(problem)?))
 }
 
 /// Gives a new node its key at once, so that its first backup has it. Returns the file, if it made one.
@@ -74,7 +98,8 @@ impl Store {
         let contents = version.map(|_| read(&connect(&path)?)).transpose();
         let contents =
             contents.with_context(|| format!("cannot read {}; {remedy}", path.display()))?;
-        let Contents { keys, records, standing } = contents.unwrap_or_default();
+        let Contents { keys, records, standing, remedy } = contents.unwrap_or_default();
+        let remedy = remedy.unwrap_or(Remedy { is_secret_exposed: true, ..Remedy::default() });
         let mut keys = Vec::from_iter(
             key.iter().cloned().chain(keys.into_iter().filter(|it| Some(it) != key.as_ref())),
         );
@@ -98,6 +123,8 @@ impl Store {
             saved: replica.log.len(),
             owed: replica.owed().clone(),
             standing,
+            saved_remedy: remedy,
+            remedy,
             key,
             lacks_old_topic: standing.1,
             has_key,
@@ -111,6 +138,7 @@ impl Store {
         self.saved == replica.log.len()
             && self.owed == *replica.owed()
             && self.key == Some(replica.keys[0].id())
+            && self.saved_remedy == self.remedy
             && (saved.is_suspect, self.standing.1) == (now.is_suspect, self.lacks_old_topic)
             && (saved.whole_at..=saved.whole_at + slack).contains(&now.whole_at)
             && version(&self.home.join(USERS_FILE))
@@ -152,10 +180,11 @@ impl Store {
         connection.pragma_update(None, "secure_delete", "ON")?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if version(path)? != self.version.take() {
-            let Contents { keys, records, .. } = read(&transaction)?;
+            let Contents { keys, records, remedy, .. } = read(&transaction)?;
             let is_own = |it: &Key| it.log == replica.keys[0].log || is_replaced(it, &replica.keys);
             ensure!(keys.iter().all(is_own), "it is of other users");
             records.iter().for_each(|(bytes, is_owed)| _ = replica.insert(bytes, *is_owed));
+            self.remedy.merge(remedy.unwrap_or_default());
             self.saved = 0;
         }
         if format(&transaction)? == 0 {
@@ -169,6 +198,9 @@ impl Store {
         let Standing { whole_at, is_suspect } = standing.0;
         let values = (whole_at.0.cast_signed(), is_suspect, self.lacks_old_topic);
         transaction.execute("REPLACE INTO standing VALUES (0, ?, ?, ?)", values)?;
+        let notes = Notes { whole_at: Some(whole_at), remedy: self.remedy };
+        transaction.execute_batch(NOTES_SCHEMA)?;
+        transaction.execute("REPLACE INTO notes VALUES (0, ?)", [json::encode(&notes)])?;
 
         let changed = self.owed.symmetric_difference(replica.owed()).copied();
         let places = changed.filter(|it| *it < self.saved).chain(self.saved..replica.log.len());
@@ -187,7 +219,7 @@ impl Store {
 
         new.iter().for_each(|bytes| _ = replica.insert(bytes, true));
         (self.saved, self.owed) = (replica.log.len(), replica.owed().clone());
-        (self.standing, self.has_key) = (standing, true);
+        (self.standing, self.saved_remedy, self.has_key) = (standing, self.remedy, true);
         self.version = version(path).unwrap_or_default();
         Ok(())
     }
@@ -220,7 +252,12 @@ fn read(connection: &Connection) -> Result<Contents> {
         let whole_at = Stamp(row.get::<_, i64>(0)?.cast_unsigned());
         Ok((Standing { whole_at, is_suspect: row.get(1)? }, row.get(2)?))
     });
-    let standing = Some(standing.optional()?.context("it lacks a row")?);
+    let (standing, mut lacks_old_topic) = standing.optional()?.context("it lacks a row")?;
+    let Notes { whole_at, mut remedy } = read_notes(connection)?;
+    // A node of 0.5.0 could also go back to 0.4.0, and revoke there.
+    if whole_at != Some(standing.whole_at) {
+        (remedy.is_secret_exposed, lacks_old_topic) = (true, true);
+    }
     let verdict: String =
         connection.query_one("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     ensure!(verdict == "ok", "{}", verdict.replace('\n', " "));
@@ -238,7 +275,16 @@ fn read(connection: &Connection) -> Result<Contents> {
     };
     let sql = "SELECT hash, bytes, is_owed FROM records ORDER BY rowid";
     let records = connection.prepare(sql)?.query_and_then([], record)?.collect::<Result<_>>()?;
-    Ok(Contents { keys, records, standing })
+    let standing = Some((standing, lacks_old_topic));
+    Ok(Contents { keys, records, standing, remedy: Some(remedy) })
+}
+
+fn read_notes(connection: &Connection) -> Result<Notes> {
+    if !connection.table_exists(None, "notes")? {
+        return Ok(Notes::default());
+    }
+    let notes: String = connection.query_one("SELECT notes FROM notes", [], |row| row.get(0))?;
+    serde_json::from_str(&notes).context("its notes are damaged")
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 16] {

@@ -4,6 +4,7 @@ mod accounts;
 mod admin_token;
 mod devices;
 mod network;
+mod remedy;
 mod siblings;
 mod sign_ups;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use tokio::sync::{Notify, watch};
 
 pub use admin_token::set_admin_token;
 pub use network::Progress;
+pub use remedy::Remedy;
 pub use siblings::Siblings;
 pub use sign_ups::{Claim, FormerLink};
 use usage_files::UsageFiles;
@@ -32,7 +34,7 @@ use crate::focus::Focus;
 use crate::limits::Pools;
 use crate::log::{ADMIN, Doubt, Id, Log, MAX_RECORD, Person, Record, Replica, Subject, hash};
 use crate::metrics_token::MetricsToken;
-use crate::pass::{self, Pass};
+use crate::pass::{self, Pass, Prover};
 use crate::store::{Store, USERS_FILE};
 use crate::trust::Trust;
 use crate::usage::{Commons, Days, Kind, Quota, Usage};
@@ -74,6 +76,7 @@ pub struct Users {
     pools: Pools,
     home: PathBuf,
     pass: Pass,
+    pub prover: Prover,
     progress: watch::Sender<Progress>,
     /// Somebody waits for a whole read.
     wants_read: Notify,
@@ -138,9 +141,10 @@ impl Users {
         commons.resume_from(unclaimed.0.values());
 
         let is_new_key = is_throwaway || pass::is_new_key(home, identity);
-        if is_new_key && replica.log.len() == 0 {
+        // Another node's `users.key` has a past.
+        if is_new_key && replica.log.len() == 0 && replica.keys[0].is_of(identity) {
             replica.waive_read();
-            store.lacks_old_topic = false;
+            (store.lacks_old_topic, store.remedy) = Default::default();
         }
         // One with suspect users waits for the operator anyway, and keeps its links.
         if legacy.is_copy && !(legacy.is_suspect || store.has_key || is_new_key || is_fresh) {
@@ -180,6 +184,7 @@ impl Users {
             pools,
             home: home.into(),
             pass: Pass::new(data),
+            prover: Prover::new(identity),
             progress: watch::Sender::default(),
             wants_read: Notify::new(),
             wants_news: Notify::new(),
@@ -287,6 +292,7 @@ impl Users {
                 quota: amounts(usage.quota().unwrap_or_default()),
                 used: amounts(usage.used()),
                 over_quota: usage.check(Kind::Publish).and(usage.check(Kind::Read)).is_err(),
+                added_at: person.since.map(remedy::date),
             })
         };
         let mut people = state.replica.log.users_after(after);
@@ -294,6 +300,7 @@ impl Users {
             users: people.by_ref().take(MAX_LISTED).filter_map(describe).collect(),
             more: people.next().is_some(),
             admin_used: amounts(users[&state.admin_hash].usage.used()),
+            disclosures: if after.is_empty() { state.disclosures() } else { Vec::new() },
         }
     }
 
@@ -322,7 +329,8 @@ impl Users {
         profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
         let Profile { name, rate, burst, quota } = profile.clone();
-        let user = Record::User(Person { id, name, rate, burst, is_filed_by_name: false });
+        let since = Some(clock::wall_clock());
+        let user = Record::User(Person { id, name, rate, burst, is_filed_by_name: false, since });
         // A sign-up that is retried may have its seed already.
         let lacks_seed = log.is_shared() && log.setting(Subject::AccountSeed, id).is_none();
         let seed = lacks_seed.then(|| accounts::new_seed(log, id));
@@ -417,6 +425,7 @@ impl Users {
     /// Brings the running users in line with the log, and tells those who wait.
     fn follow(&self, state: &mut State) {
         self.follow_admin_token(state);
+        state.follow_remedy();
         let (log, mut changed) = (&state.replica.log, BTreeSet::new());
         let (places, ends) = std::mem::replace(&mut state.followed, (log.len(), log.ended().len()));
         for &id in &log.ended()[ends..] {
@@ -548,7 +557,8 @@ impl From<Doubt> for Refusal {
 
 /// The admin stays the same user when the token is replaced.
 fn admin(name: &str) -> Person {
-    Person { id: ADMIN, name: name.into(), rate: None, burst: None, is_filed_by_name: true }
+    let (rate, burst, since) = (None, None, None);
+    Person { id: ADMIN, name: name.into(), rate, burst, is_filed_by_name: true, since }
 }
 
 /// Those who have this name in any case, and are not revoked.

@@ -101,9 +101,11 @@ impl Engine {
             }
             Call::CloseSignUps {} => self.model.host.users().close_links(),
             Call::Recover { user } => {
-                return Ok(Some(
-                    json!({ "accounts": self.model.accounts.recover(&mut self.model.driver, user)? }),
-                ));
+                let accounts = self.model.accounts.recover(&mut self.model.driver, user)?;
+                if !accounts.is_empty() {
+                    self.model.host.users().note_recovery(user);
+                }
+                return Ok(Some(json!({ "accounts": accounts })));
             }
             _ => return Ok(None),
         }
@@ -199,6 +201,7 @@ impl Engine {
                 return Err(invalid("only the command line writes a room's messages").into());
             }
             Call::Export { room: None } => {
+                self.model.host.users().note_export(asker.user.id);
                 return answer(
                     json!({ "account": self.model.accounts.export(view.driver, view.timeline, view.account()) }),
                 );

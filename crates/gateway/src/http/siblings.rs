@@ -49,16 +49,18 @@ pub async fn list(State(Api(chat)): State<Api>, session: Session) -> Result<Json
     Ok(Json(Siblings { node: Id(service.id.0), siblings }))
 }
 
+/// The secret itself is only in the node's files.
 pub async fn secret(admin: Admin, body: Body) -> Result<Json<Value>> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields {
         url: Option<String>,
+        #[serde(default)]
+        proof: String,
     }
-    let Fields { url } = admin.json(body).await?;
-    let key = admin.service()?.siblings_secret(url).await?;
-    admin.service()?;
-    Ok(Json(json!({ "secret": users::json::encode(&key) })))
+    let Fields { url, proof } = admin.json(body).await?;
+    admin.service()?.users.prover.check(&proof, url.as_deref(), None)?;
+    Ok(Json(json!({ "id": admin.service()?.offer_secret(url).await? })))
 }
 
 pub async fn join(admin: Admin, body: Body) -> Result<StatusCode> {
@@ -67,8 +69,11 @@ pub async fn join(admin: Admin, body: Body) -> Result<StatusCode> {
     struct Fields {
         secret: String,
         url: String,
+        #[serde(default)]
+        proof: String,
     }
-    let Fields { secret, url } = admin.json(body).await?;
+    let Fields { secret, url, proof } = admin.json(body).await?;
+    admin.service()?.users.prover.check(&proof, Some(&url), Some(&secret))?;
     // A parser's error could quote the secret.
     let key = serde_json::from_str(&secret).map_err(|_| {
         invalid("that is no siblings' secret; make one with `ledgerpost sibling secret`")

@@ -107,7 +107,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::GiveUp(args) => give_up::run(args).await,
         Command::MarkStopped(args) => mark_stopped::run(args),
         Command::Import(args) => import::run(args).await,
-        Command::AdminToken(args) => admin_token::run(args),
+        Command::AdminToken(args) => admin_token::run(args).await,
         Command::Backup(args) => backup::run(args),
         Command::MetricsToken(args) => metrics_token::run(args),
         Command::User(args) => user::run(args).await,

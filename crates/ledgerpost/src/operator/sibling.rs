@@ -55,8 +55,10 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     let (done, text) = match action {
         Action::Secret { file, url } => {
             ensure_absent(&file)?;
-            let secret =
-                insist(&target, async |it| it.siblings_secret(url.as_deref()).await).await?;
+            let (config, url) = (target.local_config()?, url.as_deref());
+            let proof = prover(&config)?.prove(url, None);
+            let id = insist(&target, async |it| it.enlist(url, &proof).await).await?;
+            let secret = users::read_secret(&config.home, id)?;
             durable::write_private(&file, (secret + "\n").as_bytes())
                 .with_context(|| format!("cannot write {}", file.display()))?;
             let text = format!(
@@ -68,7 +70,8 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         }
         Action::Add { file, url } => {
             let secret = node::files::read_text(&file)?;
-            insist(&target, async |it| it.join_siblings(&secret, &url).await).await?;
+            let proof = prover(&target.local_config()?)?.prove(Some(&url), Some(&secret));
+            insist(&target, async |it| it.join_siblings(&secret, &url, &proof).await).await?;
             (json!({ "added": url }), "This node now serves its siblings' users.".into())
         }
         Action::List => {
@@ -95,11 +98,16 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             };
             endpoint.remove_sibling(node).await?;
             let text = "Removed it. The secret has changed, and the other siblings have the new one.\n\
-                Replace your copy: ledgerpost sibling secret FILE";
+                Replace your copy, by `ledgerpost sibling secret FILE`, and make a new backup.\n\
+                The users and links that it made stay. If you do not trust it, run `ledgerpost admin-token`.";
             (json!({ "removed": node }), text.into())
         }
     };
     if format.json { print::json(&done) } else { Ok(say!("{text}")?) }
+}
+
+fn prover(config: &node::Config) -> Result<users::Prover> {
+    Ok(users::Prover::new(&node::files::read_key(&config.resolve(&config.key))?))
 }
 
 /// A node hears of a new sibling a moment after that was added. The first call has it read its log.

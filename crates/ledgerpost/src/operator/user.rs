@@ -1,7 +1,7 @@
 //! `ledgerpost user`.
 
 use anyhow::Result;
-use client::{Account, Accounts, User};
+use client::{Account, Accounts, Disclosure, User};
 use node::Size;
 use serde_json::json;
 
@@ -31,7 +31,7 @@ enum Action {
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         burst: Option<u32>,
     },
-    /// Lists the users, their limits and what they have used in 30 days, heaviest first.
+    /// Lists the users, their limits and what they have used in 30 days, heaviest first, and who was reset or exported.
     List,
     /// Sets what a user may use in 30 days. What is left out goes back to the node's default.
     Quota {
@@ -120,21 +120,34 @@ async fn is_owed(endpoint: &client::Endpoint) -> bool {
         .is_none_or(|it| it.other.get("revocations_owed") == Some(&true.into()))
 }
 
-fn list(Accounts { mut users, admin_used, .. }: Accounts) -> Result<()> {
+fn list(Accounts { mut users, admin_used, disclosures, .. }: Accounts) -> Result<()> {
     users.sort_by_key(|it| std::cmp::Reverse(it.used.publish + it.used.read));
     let limit = |limit: Option<u32>| limit.map_or("-".to_owned(), |it| it.to_string());
-    let row = |Account { user, quota, used, over_quota }| {
+    let row = |Account { user, quota, used, over_quota, added_at }| {
         let part = |used, quota| format!("{} of {}", bytes(used), bytes(quota));
         let (published, read) = (part(used.publish, quota.publish), part(used.read, quota.read));
         let state = if over_quota { "over quota" } else { "ok" };
-        [user.name, limit(user.rate), limit(user.burst), published, read, state.into()]
+        let added = added_at.as_deref().map_or("-".into(), to_the_second);
+        [user.name, limit(user.rate), limit(user.burst), published, read, added, state.into()]
     };
-    let head = ["NAME", "RATE", "BURST", "PUBLISHED", "READ", "STATE"].map(String::from);
+    let head = ["NAME", "RATE", "BURST", "PUBLISHED", "READ", "ADDED", "STATE"].map(String::from);
     print::table([head].into_iter().chain(users.into_iter().map(row)))?;
     eprintln!(
         "The admin published {} and read {}.",
         bytes(admin_used.publish),
         bytes(admin_used.read)
     );
+    for Disclosure { name, revoked, reset_at, exported_at } in disclosures {
+        let who = if revoked { format!("{name}, who is revoked,") } else { name };
+        for (deed, at) in [("was reset", reset_at), ("had an account exported", exported_at)] {
+            if let Some(at) = at {
+                eprintln!("{} {deed}, last at {}.", safe(&who), safe(&to_the_second(&at)));
+            }
+        }
+    }
     Ok(())
+}
+
+fn to_the_second(time: &str) -> String {
+    time.split_once('.').map_or(time.into(), |(whole, _)| format!("{whole}Z"))
 }

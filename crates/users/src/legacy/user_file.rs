@@ -104,7 +104,14 @@ impl UserFile {
         for Account { profile, token_hash: id, has_own_keys, devices, .. } in self.users {
             let Profile { name, rate, burst, quota } = profile;
             let (name, is_filed_by_name) = (plain(name, id), !has_own_keys);
-            records.push(Record::User(Person { id, name, rate, burst, is_filed_by_name }));
+            records.push(Record::User(Person {
+                id,
+                name,
+                rate,
+                burst,
+                is_filed_by_name,
+                since: None,
+            }));
             records.extend(first_quota(id, quota, Stamp(0)));
             let devices = devices.into_iter();
             records.extend(devices.map(|(token, device)| Record::Device {

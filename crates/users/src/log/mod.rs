@@ -97,6 +97,9 @@ impl Log {
             Some(Record::Device { token: id, .. } | Record::Claim { id, .. }) => !self.is_ended(id),
             Some(Record::Account { user, account }) => !self.view.erased.contains(&(user, account)),
             Some(Record::Admin { token, .. }) => token.since != Stamp(0),
+            Some(Record::Setting { subject: Subject::Export, id, version, .. }) => {
+                self.latest_export(id) == Some(version)
+            }
             Some(Record::Setting { subject, id, version, .. }) => {
                 self.setting(subject, id).is_some_and(|(latest, _)| latest == version)
             }
@@ -128,6 +131,24 @@ impl Log {
 
     pub fn was_reset(&self, user: Id) -> bool {
         self.view.resets.contains_key(&user)
+    }
+
+    /// When the link of each user's latest reset expires, whether or not it is still open.
+    pub fn latest_resets(&self) -> impl Iterator<Item = (Id, Stamp)> {
+        let expires = |code| self.view.links.get(code).map(|it: &Link| it.expires);
+        let latest = move |codes| BTreeSet::iter(codes).filter_map(expires).max();
+        self.view.resets.iter().filter_map(move |(user, codes)| Some((*user, latest(codes)?)))
+    }
+
+    /// When an account of each user was last exported, whether or not she has ended.
+    pub fn latest_exports(&self) -> impl Iterator<Item = (Id, Stamp)> {
+        let all = self.view.settings.get(&Subject::Export).into_iter().flatten();
+        all.map(|(user, (version, _))| (*user, *version))
+    }
+
+    /// That of one user.
+    pub fn latest_export(&self, user: Id) -> Option<Stamp> {
+        Some(self.view.settings.get(&Subject::Export)?.get(&user)?.0)
     }
 
     /// The user to whom the link with this `code` leads, unless it makes a new one.
@@ -205,6 +226,11 @@ impl Log {
             .get(&code)
             .copied()
             .filter(|it| !self.is_ended(code) && !self.is_ended(it.series))
+    }
+
+    /// Those that have not ended, with their codes.
+    pub fn links(&self) -> impl Iterator<Item = (Id, Link)> {
+        self.view.links.keys().filter_map(|code| Some((*code, self.link(*code)?)))
     }
 
     /// Whether the claims on a link, with one for `token`, are no more than its uses.

@@ -101,6 +101,9 @@ pub struct Person {
     pub burst: Option<NonZero<u32>>,
     /// Early releases filed all under the user's name, and their users' stays there.
     pub is_filed_by_name: bool,
+    /// When she was added. Releases before 0.6.0 did not note that.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+    pub since: Option<Stamp>,
 }
 
 impl Person {
@@ -174,6 +177,8 @@ pub enum Subject {
     /// By the user's id: the seed of the account that she gets while she has none, so that siblings which make it at
     /// once make the same. A move replaces it, and no file keeps one that was replaced.
     AccountSeed,
+    /// By the user's id. Its version is the time at which an account of hers was last exported.
+    Export,
 }
 
 impl Record {

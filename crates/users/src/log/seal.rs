@@ -49,6 +49,11 @@ impl Key {
         Self { log: client::Id(log), secret: Secret(client::Id(secret)), made, former: Vec::new() }
     }
 
+    /// Whether its topics follow from this node's key.
+    pub fn is_of(&self, identity: &Identity) -> bool {
+        self.log == Self::new(identity, [0; 32], Stamp(0)).log
+    }
+
     pub fn topics(&self) -> [String; TOPICS] {
         std::array::from_fn(|number| self.topic(number))
     }

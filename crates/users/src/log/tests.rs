@@ -38,8 +38,8 @@ fn id(number: u64) -> Id {
 }
 
 fn person(number: u64, name: &str) -> Record {
-    let (rate, burst) = (None, None);
-    Record::User(Person { id: id(number), name: name.into(), rate, burst, is_filed_by_name: false })
+    let (id, name, rate, burst, since) = (id(number), name.into(), None, None, None);
+    Record::User(Person { id, name, rate, burst, is_filed_by_name: false, since })
 }
 
 fn account(user: u64, rank: u32, since: Stamp, key: u64) -> Record {

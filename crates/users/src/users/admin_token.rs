@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NodeId, Stamp};
 
-use super::{NAME_RULE, State, Users, admin, is_name, live};
+use super::{NAME_RULE, Remedy, State, Users, admin, is_name, live};
 use crate::log::{AdminToken, Id, Log, Record, hash};
 use crate::store::Store;
 use crate::{Config, Token, User, legacy};
@@ -63,13 +63,14 @@ impl Config {
 }
 
 /// Replaces the admin token in the files of a node that runs or not: with a random one, unless it is to `keep`
-/// the one in its file, or the config has one.
+/// the one in its file, or the config has one. Returns whether the node will change the siblings' secret, as far
+/// as its files tell.
 pub fn set_admin_token(
     config: &Config,
     home: &Path,
     identity: &Identity,
     keep: bool,
-) -> Result<()> {
+) -> Result<bool> {
     let ((mut store, mut replica), node) = (Store::load(home, identity)?, identity.id());
     // Nothing changes unless the log can be saved.
     store.save(&mut replica, &[])?;
@@ -87,7 +88,10 @@ pub fn set_admin_token(
     );
     let old = old.filter(|it| check_owner(&replica.log, *it).is_ok());
     let records = replacement(&replica.log, node, old, new);
-    store.save(&mut replica, &Vec::from_iter(records.iter().map(Record::encode)))
+    store.remedy.is_due |= !records.is_empty();
+    store.save(&mut replica, &Vec::from_iter(records.iter().map(Record::encode)))?;
+    let Remedy { is_secret_exposed, is_due, .. } = store.remedy;
+    Ok(is_secret_exposed && is_due && replica.log.all_siblings().next().is_some())
 }
 
 /// What a start needs of the admin.
@@ -191,6 +195,7 @@ impl Users {
             if state.config.lacks_token(home) {
                 tracing::warn!("the deleted admin token is revoked; reload again to make another");
                 state.end(old);
+                state.store.remedy.is_due = true;
             }
         })?;
         check_owner(&state.replica.log, new)?;
@@ -200,6 +205,7 @@ impl Users {
         }
         if new != old {
             state.set_admin_token(Some(old), new);
+            state.store.remedy.is_due = true;
             self.seat_admin(state, new);
         }
         Ok(())

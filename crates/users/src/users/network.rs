@@ -31,6 +31,8 @@ pub struct Progress {
     pub has_siblings: bool,
     pub has_letter: bool,
     pub owes_handover: bool,
+    /// An admin token that may have fetched the secret has been replaced.
+    pub owes_new_secret: bool,
     pub has_old_topic_due: bool,
     pub owes_revocation: bool,
     /// Counts of records: all, the first ones that the network has acknowledged, and those on disk.
@@ -110,9 +112,10 @@ impl Users {
             has_accounts: log.has_accounts(),
             has_siblings: log.is_shared(),
             owes_handover: replica.owes_handover(),
+            owes_new_secret: store.remedy.is_secret_due,
             has_letter: store.has_key && replica.has_letter(),
             has_old_topic_due: !state.old_topic_due.is_empty(),
-            owes_revocation: replica.owes_revocation(),
+            owes_revocation: replica.owes_revocation() || store.remedy.is_secret_due,
             records: log.len(),
             stored: replica.owed().first().copied().unwrap_or(log.len()),
             is_saved: store.has_saved(replica),
@@ -261,7 +264,14 @@ impl Users {
         let (was_whole, known) = (replica.is_whole(), replica.log.len());
         let (renewing, renewed, ends) =
             (replica.renewing(), replica.renewed(), replica.log.ended().len());
+        let key = replica.keys[0].id();
         let is_told = state.replica.end_read(read, now, retention);
+        let has_new_key = state.replica.keys[0].id() != key;
+        // Any other copy may have followed a change that is long past.
+        if has_new_key && was_whole {
+            let remedy = &mut state.store.remedy;
+            (remedy.is_secret_exposed, remedy.is_secret_due) = (false, false);
+        }
         (state.retention, state.store.lacks_old_topic) = (retention, false);
         let State { replica, old_topic_due, merges, .. } = &mut *state;
         // Each sibling has a topic of its own there.
@@ -277,7 +287,7 @@ impl Users {
         }
         self.follow(state);
         self.read_at.send_replace(state.read_at);
-        if !was_whole {
+        if !was_whole || has_new_key {
             self.keep(state, retention / 16)
         }
         is_told

@@ -157,6 +157,12 @@ impl Users {
 
     // Each of the rest may wait for the disk.
 
+    /// The id of the key that seals, once `users.key` has that.
+    pub fn save_key(&self) -> Result<Id, Refusal> {
+        let state = &mut *self.state.lock();
+        self.add(state, &[]).map(|()| state.replica.keys[0].id())
+    }
+
     /// Takes note if the node's trust has ended.
     pub fn lapse(&self) {
         let state = &mut *self.state.lock();
@@ -242,6 +248,7 @@ impl Users {
             return Err(invalid("remove this node through one that stays"));
         }
         heirs.insert(state.node);
+        state.adopt_links(node);
         state.replica.hand_over(&heirs);
         self.tell_progress(state);
         Ok(())

@@ -16,7 +16,7 @@ use crate::{Token, User, legacy};
 /// The name of the token that a sign-up gives.
 const FIRST_DEVICE: &str = "first";
 /// Whoever has such a link is that user.
-const RESET_LIFE: Duration = Duration::from_secs(24 * 3600);
+pub(super) const RESET_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -167,11 +167,8 @@ impl State {
     }
 
     pub(super) fn close_links(&mut self) {
-        // A sibling that was removed may be added again.
-        let nodes = BTreeSet::from_iter(self.replica.log.all_siblings().map(|it| it.node));
-        for series in self.series_with(nodes) {
-            self.end(series);
-        }
+        self.close_siblings_links();
+        self.own_series().into_iter().for_each(|series| self.end(series));
         // That series may have been closed long ago, and the network have links of later ones.
         if !self.replica.is_whole() {
             let (id, now) = (hash(self.node.to_string()), clock::wall_clock());
@@ -180,18 +177,43 @@ impl State {
         }
     }
 
-    /// Those of the links which work: this node's, and its siblings'.
-    fn open_series(&self) -> Vec<Id> {
-        self.series_with(self.replica.log.siblings().map(|(_, it)| it.node))
+    pub(super) fn close_siblings_links(&mut self) {
+        // A sibling that was removed may be added again.
+        let nodes = BTreeSet::from_iter(self.replica.log.all_siblings().map(|it| it.node));
+        self.siblings_series(nodes).into_iter().for_each(|series| self.end(series));
     }
 
-    /// The present ones of this node, and of these.
-    fn series_with(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Id> {
+    /// Makes the open links of a sibling this node's, so that they outlast its removal.
+    pub(super) fn adopt_links(&mut self, node: NodeId) {
+        let (theirs, series, now) =
+            (self.siblings_series([node]), self.series(), clock::wall_clock());
+        let links = self.replica.log.links();
+        let open =
+            Vec::from_iter(links.filter(|(_, it)| theirs.contains(&it.series) && it.expires > now));
+        for (code, link) in open {
+            // Of two records of one link, the one that expires first holds.
+            let link = Link { expires: Stamp(link.expires.0 - 1), series, ..link };
+            self.replica.add(&Record::Link { code, link });
+        }
+    }
+
+    /// Those of the links which work: this node's, and its siblings'.
+    fn open_series(&self) -> Vec<Id> {
+        let theirs = self.siblings_series(self.replica.log.siblings().map(|(_, it)| it.node));
+        [&theirs[..], &self.own_series()].concat()
+    }
+
+    /// The present ones of those among `nodes` that are not this one.
+    fn siblings_series(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Id> {
         let log = &self.replica.log;
         let others = nodes.into_iter().filter(|it| *it != self.node);
         let others = others.filter_map(|node| Some((node, log.admin_tokens(node).next()?.hash)));
         let series = |(node, token)| [self.series_of(node, token), legacy::inherited_links(node)];
-        others.chain([(self.node, self.admin_hash)]).flat_map(series).collect()
+        others.flat_map(series).collect()
+    }
+
+    fn own_series(&self) -> [Id; 2] {
+        [self.series(), legacy::inherited_links(self.node)]
     }
 
     fn series(&self) -> Id {
