@@ -98,7 +98,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             };
             endpoint.remove_sibling(node).await?;
             let text = "Removed it. The secret has changed, and the other siblings have the new one.\n\
-                Replace your copy, by `ledgerpost sibling secret FILE`, and make a new backup.\n\
+                Replace your copy, by `ledgerpost sibling secret FILE --url URL`, and make a new backup.\n\
                 The users and links that it made stay. If you do not trust it, run `ledgerpost admin-token`.";
             (json!({ "removed": node }), text.into())
         }
