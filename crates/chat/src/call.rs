@@ -540,6 +540,25 @@ impl Call {
         Some(call)
     }
 
+    /// The room whose records can forbid it. A `partial` page has none, since it asks the network for nothing.
+    pub(super) fn room(&self) -> Option<&str> {
+        use Call::*;
+        match self {
+            Leave { room } | Send { room, .. } | Upload { room, .. } | Download { room, .. }
+            | Preview { room, .. } | Typing { room } | Edit { room, .. } | React { room, .. }
+            | Unreact { room, .. } | MarkRead { room, .. } | Members { room, .. } | Describe { room, .. }
+            | Invite { room, .. } | Link { room } | CloseLinks { room, .. } | SetRole { room, .. }
+            | Remove { room, .. } | Ban { room, .. } | Unban { room, .. } | Delete { room, .. }
+            | Purge { room, .. } | AddChannel { room, .. } | SetChannel { room, .. } | SetRules { room, .. }
+            | Approve { room, .. } | TimeOut { room, .. } | Report { room, .. } | Reports { room }
+            | Dismiss { room, .. } | AddHook { room, .. } | Notify { room, .. } | Locate { room, .. }
+            | Refresh { room } | SendFile(Attachment { room, .. }) => Some(room),
+            Messages(query) => (!query.partial).then_some(&query.room),
+            Self::Search(search) => search.room.as_deref(),
+            _ => None,
+        }
+    }
+
     pub fn only_reads(&self) -> bool {
         use Call::*;
         matches!(

@@ -1,13 +1,17 @@
 //! Why a call has no answer.
 
 use client::{Code, Refusal};
-use rooms::{Error, Request};
+use rooms::{Error, Request, RoomId};
 
 /// A refusal ends one call, and a failure of the disk ends the engine.
 pub enum Failure {
     Refused(Refusal),
     /// The node lacks what was named. The refusal holds only once it has made this read.
     Missing(Box<Request>, Refusal),
+    /// The room's records forbid it. That holds only once the node has read those that it may lack.
+    Denied(Refusal),
+    /// It cannot be judged until this room is [current](crate::view::View::current).
+    Behind(RoomId),
     Disk(anyhow::Error),
 }
 
@@ -46,6 +50,11 @@ impl From<Error<Refusal>> for Failure {
             Busy => Code::Overloaded,
             Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed => Code::Unavailable,
         };
-        Refusal::new(code, error.to_string()).into()
+        let refusal = Refusal::new(code, error.to_string());
+        match error {
+            NotMember | Role | NoChannel | ChannelClosed | Announcements | Unapproved
+            | TimedOut(_) | Mentions(_) => Self::Denied(refusal),
+            _ => Self::Refused(refusal),
+        }
     }
 }

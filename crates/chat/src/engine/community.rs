@@ -23,12 +23,12 @@ pub fn step(model: &Model, view: View, call: Call) -> Result<Step, Failure> {
             let founder = Secret(model.host.random());
             return Ok(Step::Ask(Request::Found(Founding { founder, about, channels })));
         }
-        Call::Reports { room } => return Ok(Step::Answer(json!(view.reports(open(&room)?)?))),
+        Call::Reports { room } => return Ok(Step::Answer(json!(view.reports(view.find_room(&room)?)?))),
         Call::AddChannel { room, name, announcements } => {
             (room, Order::AddChannel { name, announcements })
         }
         Call::SetChannel { room, channel, name, announcements, closed } => {
-            let id = view.find_channel(open(&room)?, &channel)?;
+            let id = view.find_channel(view.find_room(&room)?, &channel)?;
             (room, Order::SetChannel { id, name, announcements, closed })
         }
         Call::SetRules { entry: None | Some(Entry::Open), recent: Some(_), .. } => {

@@ -33,8 +33,8 @@ pub struct Pending {
     room: Option<RoomId>,
     /// It waits for a read, and then begins again with that.
     awaits: Option<Read>,
-    /// The last that it has waited for.
-    read: Option<Read>,
+    /// Those that it has waited for.
+    reads: Vec<Read>,
     /// It has joined, and waits for a read of what the room had by then.
     has_joined: bool,
     asked: Asked,
@@ -49,6 +49,10 @@ enum Read {
     Missing,
     /// Of the account's list of rooms. The call may then lack something in one of those.
     Rooms,
+    /// Of the log of its room, whose records have [forbidden](Failure::Denied) it.
+    Denial,
+    /// Of the log of a room that is [behind](Failure::Behind). It alone may come again.
+    Behind,
     /// Of a room that the node follows, before a join. All that comes after it is news, which no clock could tell.
     Look(RoomId),
 }
@@ -56,7 +60,7 @@ enum Read {
 impl Pending {
     /// The room that it has looked at, if it is a join of this account's, and when.
     pub fn look_of(&self, account: AccountId) -> Option<(RoomId, Asked)> {
-        let Some(Read::Look(room)) = self.read else { return None };
+        let Some(&Read::Look(room)) = self.reads.last() else { return None };
         (self.asker.account == account).then_some((room, self.asked))
     }
 }
@@ -74,7 +78,7 @@ impl Engine {
             Ok(Continue(asker)) => {
                 let rooms = awaited_reviews(self.view(&asker), &call);
                 if has_waited || rooms.is_empty() {
-                    return self.attempt(asker, call, reply, None);
+                    return self.attempt(asker, call, reply, Vec::new());
                 }
                 let errand = Errand { user: Some(asker.user), call, reply, follows: false };
                 self.held.push((rooms, Held::Call(errand.into())));
@@ -90,27 +94,29 @@ impl Engine {
         asker: Asker,
         call: Call,
         reply: Reply,
-        mut read: Option<Read>,
+        mut reads: Vec<Read>,
     ) -> anyhow::Result<()> {
-        let step = match read
-            .is_none()
-            .then(|| self.notifier.read_before(self.view(&asker), &call))
-            .flatten()
-        {
+        let has_asked = reads.contains(&Read::Missing);
+        let before = (!has_asked).then(|| self.notifier.read_before(self.view(&asker), &call));
+        let step = match before.flatten() {
             Some(request) => Ok(Step::Read(request)),
             None => self.step(&asker, call.clone()),
         };
         let (request, awaits) = match step {
             Ok(Step::Read(request)) => (request, Some(Read::Missing)),
+            // It must not pass an earlier call of its account's.
+            Ok(Step::Ask(Request::In(room, _))) if self.model.driver.awaits_fresh_log(asker.account, room) => {
+                (Request::FreshenLog(room), Some(Read::Behind))
+            }
             Ok(Step::Ask(request)) => {
                 match self.model.driver.shared_room(asker.account, &request) {
-                    Some(room) if read != Some(Read::Look(room.id())) => {
+                    Some(room) if reads.last() != Some(&Read::Look(room.id())) => {
                         (Request::Look(room), Some(Read::Look(room.id())))
                     }
                     Some(_) => (request, None),
                     None => {
                         // A look that finds the node's members removed has lacked the room's key.
-                        read.take_if(|it| matches!(it, Read::Look(_)));
+                        reads.retain(|it| !matches!(it, Read::Look(_)));
                         (request, None)
                     }
                 }
@@ -126,18 +132,10 @@ impl Engine {
                 self.searches.add(asker, plan, reply, self.model.clock().instant());
                 return Ok(());
             }
-            Err(Failure::Missing(request, _)) if matches!(read, None | Some(Read::Rooms)) => {
-                (*request, Some(Read::Missing))
-            }
-            // The account may have joined that room through a sibling just now.
-            Err(Failure::Refused(it))
-                if it.code == client::Code::NotFound
-                    && read.is_none()
-                    && self.model.notes.has_siblings() =>
-            {
-                (Request::RefreshBackup, Some(Read::Rooms))
-            }
-            Err(failure) => return self.answer(reply, Err(failure)),
+            Err(failure) => match self.read_against(&failure, &asker, &call, &reads) {
+                Some((request, read)) => (request, Some(read)),
+                None => return self.answer(reply, Err(failure)),
+            },
         };
         // A public message leaves before the read that it takes could be refused.
         if let Request::In(room, Action::Send { .. }) = request
@@ -171,9 +169,34 @@ impl Engine {
         let founder = if let Request::Found(it) = &request { Some(it.founder) } else { None };
         self.request(
             request,
-            Pending { asker, call, room, awaits, read, has_joined, asked, founder, reply },
+            Pending { asker, call, room, awaits, reads, has_joined, asked, founder, reply },
         );
         Ok(())
+    }
+
+    /// The read that may yet show the `failure` to be wrong, unless the call has had it. So no lasting refusal comes
+    /// from a node that is merely behind.
+    fn read_against(
+        &self,
+        failure: &Failure,
+        asker: &Asker,
+        call: &Call,
+        reads: &[Read],
+    ) -> Option<(Request, Read)> {
+        let unless_made = |request, read| (!reads.contains(&read)).then_some((request, read));
+        // The account may have joined the room through a sibling just now.
+        let rooms = || unless_made(Request::RefreshBackup, Read::Rooms).filter(|_| self.model.notes.has_siblings());
+        match failure {
+            Failure::Behind(room) => Some((Request::FreshenLog(*room), Read::Behind)),
+            Failure::Missing(request, _) => unless_made(Request::clone(request), Read::Missing),
+            Failure::Refused(it) if it.code == client::Code::NotFound && reads.is_empty() => rooms(),
+            Failure::Denied(_) => {
+                let room = self.view(asker).find_room(call.room()?).ok()?;
+                let is_out = self.model.driver.room(asker.account, room).is_err();
+                rooms().filter(|_| is_out).or_else(|| unless_made(Request::RefreshLog(room), Read::Denial))
+            }
+            Failure::Refused(_) | Failure::Disk(_) => None,
+        }
     }
 
     /// A call that waits for updates is answered only with some.
@@ -250,8 +273,20 @@ impl Engine {
         }
         // A lasting refusal would say that nothing was published before its user was revoked.
         let done = self.model.driver.account(account).ok_or(Error::Unconfirmed).and(done);
-        if done.is_ok() && pending.awaits.is_some() {
-            return self.attempt(pending.asker, pending.call, pending.reply, pending.awaits);
+        if let (Ok(_), Some(read)) = (&done, pending.awaits) {
+            let Pending { asker, call, reply, mut reads, .. } = pending;
+            if read == Read::Behind && reply.is_closed() {
+                return Ok(());
+            }
+            reads.push(read);
+            return self.attempt(asker, call, reply, reads);
+        }
+        let done = done.map_err(Failure::from);
+        if let Err(denial @ Failure::Denied(_)) = &done
+            && let Some((request, read)) = self.read_against(denial, &pending.asker, &pending.call, &pending.reads)
+        {
+            self.request(request, Pending { room: None, awaits: Some(read), ..pending });
+            return Ok(());
         }
         if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
             && let Some(edit) = outlived_edit(&self.model.messages.timeline, room, *id)?
@@ -265,7 +300,7 @@ impl Engine {
                 account,
                 room,
                 asked,
-                pending.read == Some(Read::Look(room)),
+                pending.reads.last() == Some(&Read::Look(room)),
             )?
         {
             let pending = Pending { room: Some(room), has_joined: true, ..pending };
@@ -274,7 +309,7 @@ impl Engine {
             return Ok(());
         }
         let Pending { asker, call, founder, reply, .. } = pending;
-        let result = done.map_err(Failure::from).and_then(|done| {
+        let result = done.and_then(|done| {
             Ok(Json::from(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
                     self.timed(&asker, |view, _| view.page(room, &query))?
@@ -309,7 +344,8 @@ impl Engine {
     ) -> anyhow::Result<()> {
         let result = match result {
             Ok(value) => Ok(value),
-            Err(Failure::Refused(refusal) | Failure::Missing(_, refusal)) => Err(refusal),
+            Err(Failure::Refused(refusal) | Failure::Missing(_, refusal) | Failure::Denied(refusal)) => Err(refusal),
+            Err(Failure::Behind(_)) => return self.answer(reply, Err(Error::Unread.into())),
             Err(Failure::Disk(error)) => return Err(error),
         };
         self.answers.push((reply, result));

@@ -230,9 +230,9 @@ impl Engine {
             | Call::Reports { .. }
             | Call::Dismiss { .. } => return super::community::step(&self.model, view, call),
             Call::AddHook { room, channel, .. } => {
-                let room = open(&room)?;
-                let channel = channel.map(|it| view.find_channel(room, &it)).transpose()?;
-                return answer(json!((room, channel.unwrap_or_default())));
+                let room = view.current(view.find_room(&room)?)?;
+                let channel = channel.map(|it| room.find_channel(&it)).transpose()?;
+                return answer(json!((room.room().id, channel.unwrap_or_default())));
             }
             Call::Join { link } => return Ok(Step::Ask(Request::Join(room_link(&link)?))),
             Call::Accept { invitation: name } => {

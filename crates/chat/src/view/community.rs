@@ -10,6 +10,7 @@ use rooms::record::is_name;
 use rooms::{AccountId, ChannelId, Error, Label, Position, RecordId, Room, RoomId};
 
 use super::View;
+use super::current::channel_by_id;
 use super::message::{MAX_BYTES, size};
 use crate::answer::{self, Channel, ChannelUnread, Community, Reported, Reports};
 use crate::failure::Failure;
@@ -44,18 +45,10 @@ impl<'a> View<'a> {
 
     /// By its id, or else its name.
     pub fn find_channel(self, room: RoomId, name: &str) -> Result<ChannelId, Failure> {
-        let (id, name) = (name.parse().ok(), name.trim_start_matches('#'));
-        let community = self.driver.room(self.asker.account, room)?.community();
-        let mut found: Vec<_> = match community {
-            Some(all) if let Some(channel) = id.and_then(|id| all.channel(id)) => vec![channel.id],
-            Some(all) => all.channels().filter(|it| it.name == name).map(|it| it.id).collect(),
-            None if id == Some(ChannelId::GENERAL) || name == "general" => vec![ChannelId::GENERAL],
-            None => Vec::new(),
-        };
-        match found.pop() {
-            Some(id) if found.is_empty() => Ok(id),
-            Some(_) => Err(invalid("two channels have that name; give its id").into()),
-            None => Err(super::finding::missing(room, Error::NoChannel)),
+        let known = self.driver.room(self.asker.account, room).ok();
+        match known.and_then(|it| channel_by_id(it, name)) {
+            Some(id) => Ok(id),
+            None => self.current(room)?.find_channel(name),
         }
     }
 
@@ -70,7 +63,7 @@ impl<'a> View<'a> {
             (Some(_), Some(_)) => {
                 return Err(invalid("give a channel or a thread, not both").into());
             }
-            (Some(name), _) => match self.find_channel(room, name)? {
+            (Some(name), _) => match self.as_it_stands(room)?.find_channel(name)? {
                 _ if !self.driver.is_community(room) => Part::Whole,
                 id => Part::Channel(id),
             },
@@ -116,20 +109,6 @@ impl<'a> View<'a> {
         Ok(label)
     }
 
-    /// What a moderator has sent keeps its rights after a demotion, and an edit must not borrow those.
-    pub(super) fn check_edit(self, kept: &Kept, text: &str) -> Result<(), Failure> {
-        let (post, community) = (&kept.message.post, self.community(kept.room));
-        let Some((room, community)) = community.filter(|it| !it.0.is_moderator(post.author)) else {
-            return Ok(());
-        };
-        if community.channel(post.body.label.channel).is_some_and(|it| it.announcements.is_some()) {
-            return Err(Error::Announcements.into());
-        }
-        let calls = rooms::text::mentions(&post.body.content, text)
-            .contains(&rooms::text::Mention::everybody());
-        if calls && room.is_by_moderator(post) { Err(Error::Role.into()) } else { Ok(()) }
-    }
-
     /// The rule that the message breaks while it has this `text`.
     pub(super) fn fold(self, kept: &Kept, text: &str) -> Result<Option<Fold>> {
         let Some((room, community)) = self.community(kept.room) else { return Ok(None) };
@@ -173,12 +152,10 @@ impl<'a> View<'a> {
 
     pub fn reports(self, room: RoomId) -> Result<Reports, Failure> {
         self.asker.may_read()?;
-        let room = self.driver.room(self.asker.account, room)?;
-        if !room.is_moderator(self.asker.account) {
-            return Err(Error::Role.into());
-        }
+        let room = self.current(room)?;
+        room.check_moderator()?;
         let (mut reports, mut bytes) = (Vec::new(), 0);
-        for (kept, by) in self.reported(room)? {
+        for (kept, by) in self.reported(room.room())? {
             if bytes >= MAX_BYTES {
                 break;
             }
@@ -192,7 +169,7 @@ impl<'a> View<'a> {
     /// The message that the account wants to report.
     pub fn reportable(self, room: RoomId, name: &str) -> Result<RecordId, Failure> {
         let id = self.find_visible(room, name)?.message.post.id;
-        let all = self.reported(self.driver.room(self.asker.account, room)?)?;
+        let all = self.reported(self.current(room)?.room())?;
         let others = all
             .iter()
             .filter(|(it, by)| it.message.post.id != id && by.contains(&self.asker.account));

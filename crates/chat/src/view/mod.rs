@@ -3,12 +3,14 @@
 //! | module | job |
 //! |---|---|
 //! | `finding` | what a call names |
+//! | `current` | a room that has been read lately, in which alone names and rights are looked up |
 //! | `message`, `pages`, `lines` | a message, a page of them, and the lines of a deleted one |
 //! | `queries` | the account, its rooms and their members |
 //! | `community` | channels, threads, rules and reports |
 //! | `posting` | what a message, an edit or a reaction publishes |
 
 mod community;
+mod current;
 mod finding;
 mod lines;
 mod message;

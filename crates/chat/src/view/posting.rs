@@ -20,8 +20,9 @@ impl View<'_> {
     }
 
     pub fn edit(&self, room: RoomId, name: &str, text: String) -> Result<Action, Failure> {
+        let current = self.current(room)?;
         let (message, version) = self.next_version(room, name, None)?;
-        self.check_edit(&self.find_visible(room, name)?, &text)?;
+        current.check_edit(&self.find_visible(room, name)?, &text)?;
         Ok(Action::send(Content::Edit { message, version, text }, None))
     }
 
@@ -34,7 +35,11 @@ impl View<'_> {
     ) -> Result<Action, Failure> {
         let emoji = text::emoji(emoji)
             .ok_or_else(|| invalid("a reaction is one emoji, or a name such as heart"))?;
+        let current = self.current(room)?;
         let (message, version) = self.next_version(room, name, Some(emoji))?;
+        if is_on {
+            current.check_open(&self.find_visible(room, name)?)?;
+        }
         let content = Content::Reaction { message, version, emoji: emoji.into(), is_on };
         Ok(Action::send(content, None))
     }

@@ -163,6 +163,7 @@ impl Rooms {
             let open = me.rooms.iter().filter(|it| it.role.is_some());
             let seats = Vec::from_iter(open.cloned().flat_map(seat::seats));
             self.leave_all_but(&me.rooms, &seats.iter().map(Seat::place).collect(), out);
+            self.follow_renames(&seats, out);
             seats.into_iter().for_each(|seat| self.follow(seat, &news, out));
             self.tell_of_reports(&me.rooms, out);
             self.tell_of_invitations(me.invitations, out);
@@ -300,11 +301,29 @@ impl Rooms {
         }
     }
 
+    /// Moves the client to the new names of a community's channels. The old ones may pass to others.
+    fn follow_renames(&mut self, seats: &[Seat], out: &mut Output) {
+        let mut moved = Vec::new();
+        for new in seats {
+            if self.seats.get(&new.place()).is_some_and(|it| it.part != new.part && it.name != new.name) {
+                let old = self.seats.remove(&new.place()).expect("it is there");
+                out.relay("PART", &[&old.name, &format!("The channel is now {}", new.name)]);
+                moved.push((old, new));
+            }
+        }
+        for (mut seat, new) in moved {
+            let is_taken = self.seats.values().any(|it| it.name == new.name);
+            seat.rejoin(if is_taken { new.unique_name() } else { new.name.clone() }, out);
+            self.seats.insert(seat.place(), seat);
+        }
+    }
+
     /// Puts the client in a room, or tells it what has changed there.
     fn follow(&mut self, mut seat: Seat, news: &News, out: &mut Output) {
         let (caller, place) = (&self.reader.caller, seat.place());
         let people = news.members.get(&place.0).cloned();
         if let Some(known) = self.seats.get_mut(&place) {
+            known.part = seat.part;
             let (room, seat) = (seat.room, known);
             people.into_iter().for_each(|it| seat.follow_people(it, out));
             if room.description != seat.room.description {

@@ -34,7 +34,9 @@ pub struct Seat {
     /// With the counts of its channel.
     pub room: Room,
     pub channel: ChannelId,
-    /// Its channel, which keeps its name while the client is in it. For a direct room, the other's nick.
+    /// What the community calls that, unless it is the general one, or two are called so.
+    pub part: Option<String>,
+    /// Its channel, which keeps its name when the room is renamed. For a direct room, the other's nick.
     pub name: String,
     /// `None` if they are not followed, or not yet known.
     pub people: Option<People>,
@@ -160,7 +162,9 @@ pub fn seats(mut room: Room) -> Vec<Seat> {
             true => channel(&room.name, room.id),
             false => part_name(&room, &it.name),
         };
-        Seat::new(Room { counts: it.counts, kind, ..room.clone() }, it.id, name)
+        let namesakes = community.channels.iter().filter(|other| other.name == it.name);
+        let part = (!it.id.is_general() && namesakes.count() == 1).then(|| it.name.clone());
+        Seat { part, ..Seat::new(Room { counts: it.counts, kind, ..room.clone() }, it.id, name) }
     };
     open.map(seat).collect()
 }
@@ -191,6 +195,7 @@ impl Seat {
         Self {
             room,
             channel,
+            part: None,
             name,
             people,
             count,
@@ -257,6 +262,13 @@ impl Seat {
             self.tell_mark(out);
         }
         self.names(listing, out);
+    }
+
+    /// Joins under a new name, with the people whom the client knew under the last.
+    pub fn rejoin(&mut self, name: String, out: &mut Output) {
+        self.name = name;
+        let listing = self.people.take().map(|people| Listing { people, left_out: 0, count: self.count });
+        self.join(listing, out);
     }
 
     /// The command for its latest messages.

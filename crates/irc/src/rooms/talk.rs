@@ -81,7 +81,8 @@ impl Task {
             key: None,
             failovers: None,
             reply_to: None,
-            channel: (!self.channel.is_general()).then(|| self.channel.to_string()),
+            // The client means the name, which may have passed to another channel that it has yet to hear of.
+            channel: self.part.clone().or((!self.channel.is_general()).then(|| self.channel.to_string())),
             thread: None,
             via: None,
         };

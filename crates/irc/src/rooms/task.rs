@@ -35,6 +35,8 @@ pub struct Task {
     pub target: String,
     pub room: Option<Room>,
     pub channel: ChannelId,
+    /// See [`Seat::part`].
+    pub part: Option<String>,
     /// See [`Seat::edge`].
     pub edge: Position,
     /// See [`Seat::borrowed`].
@@ -113,6 +115,7 @@ impl Task {
             target: seat.map_or(target, |it| &it.name).into(),
             room: seat.map(|it| it.room.clone()),
             channel: seat.map(|it| it.channel).unwrap_or_default(),
+            part: seat.and_then(|it| it.part.clone()),
             edge: seat.map_or(Position::ZERO, |it| it.edge),
             borrowed: seat.and_then(|it| it.borrowed),
             invitations,

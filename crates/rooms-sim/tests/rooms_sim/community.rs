@@ -13,16 +13,16 @@ use crate::{RELAYS, network};
 /// Within this a change holds on every node.
 const SOON: Duration = Duration::from_secs(5);
 
-struct Garden {
-    room: String,
+pub struct Garden {
+    pub room: String,
     link: Value,
-    ada: Person,
-    bob: Person,
+    pub ada: Person,
+    pub bob: Person,
 }
 
 impl Garden {
     /// Ada has made it, and Bob has joined.
-    async fn new(town: &Town) -> Self {
+    pub async fn new(town: &Town) -> Self {
         let [ada, bob] = [(0, "ada"), (1, "bob")].map(|it| Person::new(town, RELAYS[it.0], it.1));
         let made = json!({ "name": "Garden", "channels": ["seeds", "news"] });
         let room = text(&ada.call("create_community", made).await["room"]);
@@ -36,19 +36,19 @@ impl Garden {
         fields
     }
 
-    async fn call(&self, who: &Person, name: &str, fields: Value) -> Value {
+    pub async fn call(&self, who: &Person, name: &str, fields: Value) -> Value {
         who.call(name, self.with(fields)).await
     }
 
-    async fn refusal(&self, who: &Person, name: &str, fields: Value) -> Option<Code> {
+    pub async fn refusal(&self, who: &Person, name: &str, fields: Value) -> Option<Code> {
         code(who.try_once(name, self.with(fields)).await)
     }
 
-    async fn say(&self, who: &Person, channel: &str, words: &str) -> String {
+    pub async fn say(&self, who: &Person, channel: &str, words: &str) -> String {
         text(&self.call(who, "send", json!({ "channel": channel, "text": words })).await["id"])
     }
 
-    async fn page(&self, who: &Person, fields: Value, field: &str) -> Vec<Value> {
+    pub async fn page(&self, who: &Person, fields: Value, field: &str) -> Vec<Value> {
         let page = self.call(who, "messages", fields).await;
         page["messages"].as_array().unwrap().iter().map(|it| it[field].clone()).collect()
     }

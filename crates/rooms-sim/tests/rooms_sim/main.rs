@@ -1,5 +1,6 @@
 //! Rooms on simulated nodes. What needs a protocol, a process or the users' log is in `ledgerpost/tests/rooms`.
 
+mod behind;
 mod community;
 mod cursors;
 mod failing_reads;

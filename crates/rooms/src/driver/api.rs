@@ -32,6 +32,10 @@ pub enum Request {
     /// Done once the node has all that was acknowledged before it was asked, of a room that the account is
     /// [about to share](super::Driver::shared_room).
     Look(Address),
+    /// Done once the room [has a fresh log](super::Driver::has_fresh_log), whether or not the account is in it.
+    FreshenLog(RoomId),
+    /// The same, once it has every change that was acknowledged before it was asked.
+    RefreshLog(RoomId),
     /// Done once the node has every invitation to the account that was acknowledged before it was asked.
     RefreshInbox,
     /// Reads the account's backup to its end.

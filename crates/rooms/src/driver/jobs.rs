@@ -41,6 +41,7 @@ pub(super) enum Task {
     Direct(AccountId),
     Act(Action),
     Look,
+    ReadLog(Need),
     Upkeep,
     /// Makes the room's [next key](super::moves).
     Move,
@@ -157,6 +158,10 @@ impl<E> Job<E> {
         self.call.is_none()
     }
 
+    pub fn freshens_log(&self) -> bool {
+        matches!(self.task, Task::ReadLog(Need::Within(_)))
+    }
+
     fn is_join(&self) -> bool {
         matches!(self.task, Task::Join(_))
     }
@@ -190,6 +195,7 @@ impl<E> Job<E> {
             (
                 Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh)
                 | Task::Look
+                | Task::ReadLog(_)
                 | Task::Letters
                 | Task::Verify(_),
                 _,
@@ -539,6 +545,7 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
             Task::Act(Action::Typing | Action::CatchUp | Action::Refresh)
             | Task::Look
+            | Task::ReadLog(_)
             | Task::Verify(_) => false,
             Task::Letters => !self.room.unconfirmed.is_empty(),
             Task::Confirm(ref basis, _) => self.room.only_read(basis).next().is_some(),
@@ -569,6 +576,7 @@ impl<E: Clone> Space<E> {
         };
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Found(_) | Task::Confirm(..) => return Ok(true),
+            Task::ReadLog(need) => (need, None),
             // Its entry must outrank all that the backup has.
             Task::Join(_) | Task::Direct(_) | Task::Act(Action::Leave)
                 if account.is_catching_up =>

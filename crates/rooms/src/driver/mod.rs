@@ -436,6 +436,17 @@ impl<E: Clone> Driver<E> {
         })
     }
 
+    /// Whether it has every change of the room from over [`FRESH`] ago.
+    pub fn has_fresh_log(&self, room: RoomId) -> bool {
+        self.spaces.get(&room).is_some_and(|it| it.log.was_read_within(&self.cx, FRESH))
+    }
+
+    /// Whether the account has [asked](Request::FreshenLog) for that, and still waits.
+    pub fn awaits_fresh_log(&self, account: AccountId, room: RoomId) -> bool {
+        let mut jobs = self.spaces.get(&room).into_iter().flat_map(|it| &it.jobs);
+        jobs.any(|it| it.account == account && it.freshens_log())
+    }
+
     /// Starts a read of a private room's log. If a send would wait for that, and the last one failed, says why.
     pub fn probe(&mut self, caller: AccountId, room: RoomId) -> Option<E> {
         let space =
@@ -525,6 +536,11 @@ impl<E: Clone> Driver<E> {
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Carry(amendments))
             }
             Request::Look(address) => (address, Task::Look),
+            Request::FreshenLog(room) | Request::RefreshLog(room) => {
+                let is_new = matches!(request, Request::RefreshLog(_));
+                let need = if is_new { Need::New } else { Need::Within(FRESH) };
+                (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::ReadLog(need))
+            }
             Request::RefreshNews(rooms) => {
                 return self.refresh(call, id, vec![Source::Inbox(id)], rooms);
             }

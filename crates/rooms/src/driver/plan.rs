@@ -74,7 +74,7 @@ impl<'a, E> Draft<'a, E> {
             {
                 return Ok(Next::Confirm(basis.clone(), done.clone()));
             }
-            (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) | Task::Look, _) => {}
+            (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) | Task::Look | Task::ReadLog(_), _) => {}
             (Task::Confirm(basis, _), _) => self.confirm(basis),
             _ => self.confirm(basis),
         }
@@ -95,7 +95,7 @@ impl<'a, E> Draft<'a, E> {
                 self.request_talk(*other, true)?;
                 self.enter(&About::default())?
             }
-            Task::Look => Outcome::Done(Done::Ok),
+            Task::Look | Task::ReadLog(_) => Outcome::Done(Done::Ok),
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
             Task::Verify(it) => Outcome::Done(Done::Sent(it.post.id)),
             Task::Act(Action::Leave) if !is_in => {
