@@ -381,6 +381,10 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip_deserializing)]
     NoteAttempt(Attempt),
+    /// Likewise: waits until the network has the account's settings.
+    #[command(skip)]
+    #[serde(skip_deserializing)]
+    BackUp {},
     /// Likewise: reads all that has been acknowledged in a room.
     #[command(skip)]
     #[serde(skip_deserializing)]
@@ -580,7 +584,7 @@ impl Call {
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
-            LiveUpdates { .. } | NoteAttempt(_) | Reports { .. } => true,
+            LiveUpdates { .. } | NoteAttempt(_) | BackUp {} | Reports { .. } => true,
             AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
             Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.

@@ -32,6 +32,9 @@ impl From<Error<Refusal>> for Failure {
         use Error::*;
         let code = match error {
             Network(refusal) => return refusal.into(),
+            Unsaved(Some(ref cause)) => {
+                return Refusal::new(Code::Unavailable, format!("{error} ({})", cause.message)).into();
+            }
             SlowMode(_) => return Refusal::new(Code::Throttled, error.to_string()).unsent().into(),
             NoChannel => Code::NotFound,
             ChannelClosed | Announcements | Unapproved | TimedOut(_) => Code::Forbidden,
@@ -48,7 +51,7 @@ impl From<Error<Refusal>> for Failure {
             PublicLink | LinksUnordered => Code::Invalid,
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
-            Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed => Code::Unavailable,
+            Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed | Unsaved(None) => Code::Unavailable,
         };
         let refusal = Refusal::new(code, error.to_string());
         match error {

@@ -6,7 +6,7 @@ use base::{Identity, NetworkId, Stamp, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::address::{from_text, to_text};
-use crate::backup::{MAX_SUBJECTS, Subject, Version};
+use crate::backup::{MAX_SUBJECTS, Subject, Versions};
 use crate::inbox::{Invited, MAX_INVITATIONS};
 use crate::record::{Ids, decode, is_name};
 use crate::{
@@ -86,10 +86,13 @@ pub struct Account {
     /// With the answered ones, which would otherwise come back with the next read.
     pub(crate) inbox: BTreeMap<RecordId, Invited>,
     pub marks: Marks,
-    pub(crate) versions: BTreeMap<Subject, Version>,
+    pub(crate) versions: Versions,
     /// Only those that its user has chosen.
     #[serde(deserialize_with = "read_if_there")]
     pub(crate) levels: Levels,
+    /// Those of the subjects that release 0.5.0 does not know. Its row has them last, and an export has none.
+    #[serde(skip)]
+    pub(crate) later_versions: Versions,
     #[serde(skip)]
     pub former_names: FormerNames,
     /// Only in an export: those that its import ends.
@@ -131,7 +134,7 @@ struct Annex {
 }
 
 #[derive(Deserialize)]
-struct Row(Account, #[serde(deserialize_with = "read_if_there")] Option<Annex>);
+struct Row(Account, #[serde(deserialize_with = "read_if_there")] Option<Annex>, #[serde(deserialize_with = "read_if_there")] Versions);
 
 #[derive(Deserialize)]
 struct MarksRow(Marks, #[serde(deserialize_with = "read_if_there")] Vec<Option<Stamp>>);
@@ -142,7 +145,7 @@ struct Export {
     account: Account,
     /// 0.3.0 knows no such subjects, and stops reading before these.
     #[serde(deserialize_with = "read_if_there")]
-    level_versions: BTreeMap<Subject, Version>,
+    level_versions: Versions,
     #[serde(deserialize_with = "read_if_there")]
     annex: Option<Annex>,
     #[serde(deserialize_with = "read_if_there")]
@@ -180,6 +183,7 @@ impl Account {
             marks,
             versions,
             levels,
+            later_versions: Versions::new(),
             former_names: FormerNames::default(),
             stays: Vec::new(),
             inherited: BTreeSet::new(),
@@ -190,11 +194,11 @@ impl Account {
     }
 
     pub(crate) fn save(&self) -> Vec<u8> {
-        codec::encode(&(self, self.annex()))
+        codec::encode(&(self, self.annex(), &self.later_versions))
     }
 
     pub(crate) fn load(row: &[u8]) -> Option<Self> {
-        decode(row).map(|Row(account, annex)| account.with(annex))
+        decode(row).map(|Row(account, annex, later_versions)| Self { later_versions, ..account.with(annex) })
     }
 
     /// The row that has its marks beside the messages, if it has any. The times of their joins follow them.

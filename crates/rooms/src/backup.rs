@@ -1,10 +1,10 @@
-//! An account's name, rooms, levels and ignored people as entries of a secret topic, its *backup*. A node
+//! An account's name, rooms, levels, ignored people and declined invitations as entries of a secret topic, its *backup*. A node
 //! whose disk is old, or which imports an old export, finds there what has changed since. All nodes that have
 //! the account follow it.
 //!
 //! Each entry is about one subject, and the highest version holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{MAX_PAYLOAD, Stamp, Topic, codec};
 use bytes::Bytes;
@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::read_if_there;
 use crate::crypto::{self, Rng, Secret};
+use crate::inbox::MAX_ANSWERED;
 use crate::record::{decode, is_name};
 use crate::{
-    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RoomId, Stay,
+    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RecordId, RoomId, Stay,
 };
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
@@ -27,7 +28,17 @@ pub(crate) enum Subject {
     Person(AccountId),
     Level(RoomId),
     Stay(Stay),
+    Invitation(RecordId),
 }
+
+impl Subject {
+    /// Whether release 0.5.0 would refuse an account that had it among its [versions](Account::versions).
+    fn is_later(self) -> bool {
+        matches!(self, Self::Invitation(_))
+    }
+}
+
+pub(crate) type Versions = BTreeMap<Subject, Version>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Fact {
@@ -40,6 +51,7 @@ pub(crate) enum Fact {
     Level(RoomId, Option<Level>),
     /// The account has moved from the node that knows this name.
     Ended(Stay),
+    Declined(RecordId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,13 +78,14 @@ impl Fact {
         }
     }
 
-    fn subject(&self) -> Subject {
+    pub fn subject(&self) -> Subject {
         match *self {
             Self::Name(..) => Subject::Name,
             Self::Room(room, _) => Subject::Room(room),
             Self::Ignores(person, _) => Subject::Person(person),
             Self::Level(room, _) => Subject::Level(room),
             Self::Ended(stay) => Subject::Stay(stay),
+            Self::Declined(id) => Subject::Invitation(id),
         }
     }
 }
@@ -125,7 +138,9 @@ impl Account {
     /// Takes in an entry whose latest copy is of that time. Returns whether it is news.
     pub(crate) fn apply(&mut self, Entry { version, fact }: Entry, copied: Stamp) -> bool {
         let has_names = matches!(&fact, Fact::Name(_, former) if self.former_names.merge(former));
-        let known = self.versions.entry(fact.subject()).or_default();
+        let subject = fact.subject();
+        let versions = if subject.is_later() { &mut self.later_versions } else { &mut self.versions };
+        let known = versions.entry(subject).or_default();
         if version <= known.number {
             known.copied =
                 if version == known.number { copied } else { Stamp(0) }.max(known.copied);
@@ -153,7 +168,11 @@ impl Account {
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
             Fact::Level(room, Some(level)) => _ = self.levels.insert(room, level),
             Fact::Level(room, None) => _ = self.levels.remove(&room),
-            Fact::Ended(_) => {}
+            Fact::Ended(_) | Fact::Declined(_) => {}
+        }
+        if self.later_versions.len() > MAX_ANSWERED {
+            let oldest = self.later_versions.iter().min_by_key(|it| it.1.number).map(|it| *it.0);
+            self.later_versions.retain(|subject, _| Some(*subject) != oldest);
         }
         if self.versions.len() > MAX_SUBJECTS {
             let is_over = |it: &Subject| {
@@ -179,6 +198,20 @@ impl Account {
     pub(crate) fn forget_copies(&mut self) {
         self.versions.retain(|_, it| it.number < MAX_POSITION);
         self.versions.values_mut().for_each(|it| it.copied = Stamp(0));
+    }
+
+    pub(crate) fn has_declined(&self, invitation: RecordId) -> bool {
+        self.later_versions.contains_key(&Subject::Invitation(invitation))
+    }
+
+    /// Of those from `before` that time, whose invitations have expired.
+    pub(crate) fn forget_declines(&mut self, before: Stamp) {
+        self.later_versions.retain(|_, it| it.number >= before.0);
+    }
+
+    /// The subjects of which this node has had no copy acknowledged.
+    pub(crate) fn unsaved(&self) -> impl Iterator<Item = Subject> {
+        self.subjects().filter(|it| self.version(*it).copied == Stamp(0))
     }
 
     /// The entries that have had no copy since `due`, as many as fit in one publish.
@@ -216,7 +249,7 @@ impl Account {
         rooms
             .chain(people)
             .chain(self.levels.keys().copied().map(Subject::Level))
-            .chain(self.versions.keys().copied())
+            .chain(self.versions.keys().chain(self.later_versions.keys()).copied())
             .collect::<BTreeSet<_>>()
             .into_iter()
     }
@@ -228,11 +261,12 @@ impl Account {
             Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
             Subject::Level(room) => Fact::Level(room, self.levels.get(&room).copied()),
             Subject::Stay(stay) => Fact::Ended(stay),
+            Subject::Invitation(id) => Fact::Declined(id),
         }
     }
 
     fn version(&self, subject: Subject) -> Version {
-        self.versions.get(&subject).copied().unwrap_or_default()
+        self.versions.get(&subject).or(self.later_versions.get(&subject)).copied().unwrap_or_default()
     }
 
     fn backup_key(&self) -> Secret {

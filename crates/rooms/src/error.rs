@@ -104,6 +104,9 @@ pub enum Error<E> {
     Damaged,
     #[error("that could not be confirmed, and may have taken effect; retry")]
     Unconfirmed,
+    /// With the reason, if a publish has failed.
+    #[error("that holds on this node, but the network lacks it so far; the node goes on sending it")]
+    Unsaved(Option<E>),
     /// If it was a publish that failed, it may have taken effect.
     #[error("{0}")]
     Network(E),

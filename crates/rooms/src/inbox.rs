@@ -14,7 +14,7 @@ use crate::{Account, AccountId, Address, Kind, Mark, Network, RecordId};
 /// Past this many, the [least needed](Account::shed_invitation) goes.
 pub(crate) const MAX_INVITATIONS: usize = 200;
 /// So many more answered ones are known by their ids, which keeps them answered if the inbox is read again.
-const MAX_ANSWERED: usize = 1000;
+pub(crate) const MAX_ANSWERED: usize = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invited {
@@ -67,7 +67,7 @@ impl Account {
         else {
             return self.open(message).is_some_and(|it| self.withdraw(it));
         };
-        let is_answered = self.renews_answered(&body);
+        let is_answered = self.has_declined(id) || self.renews_answered(&body);
         self.inbox.insert(id, Invited { from, origin, sent_at, is_answered, bytes });
         if self.inbox.values().filter(|it| it.is_whole()).count() > MAX_INVITATIONS {
             self.shed_invitation(sent_at - 2 * network.retention, id);

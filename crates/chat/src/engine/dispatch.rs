@@ -6,7 +6,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use client::Refusal;
 use rooms::crypto::Secret;
 use rooms::{AccountId, Action, Done, Error, Request, RoomId};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::steps::Step;
 use super::{Engine, Errand};
@@ -40,6 +40,8 @@ pub struct Pending {
     asked: Asked,
     /// Of the community that it makes.
     founder: Option<Secret>,
+    /// It has had its effect, and waits only for that to be [saved](Step::Save).
+    answer: Option<Value>,
     reply: Reply,
 }
 
@@ -91,7 +93,7 @@ impl Engine {
 
     fn attempt(
         &mut self,
-        asker: Asker,
+        mut asker: Asker,
         call: Call,
         reply: Reply,
         mut reads: Vec<Read>,
@@ -102,7 +104,12 @@ impl Engine {
             Some(request) => Ok(Step::Read(request)),
             None => self.step(&asker, call.clone()),
         };
+        let mut answer = None;
         let (request, awaits) = match step {
+            Ok(Step::Save(account, value)) => {
+                (asker.account, answer) = (account, Some(value));
+                (Request::BackUp, None)
+            }
             Ok(Step::Read(request)) => (request, Some(Read::Missing)),
             // It must not pass an earlier call of its account's.
             Ok(Step::Ask(Request::In(room, _))) if self.model.driver.awaits_fresh_log(asker.account, room) => {
@@ -169,7 +176,7 @@ impl Engine {
         let founder = if let Request::Found(it) = &request { Some(it.founder) } else { None };
         self.request(
             request,
-            Pending { asker, call, room, awaits, reads, has_joined, asked, founder, reply },
+            Pending { asker, call, room, awaits, reads, has_joined, asked, founder, answer, reply },
         );
         Ok(())
     }
@@ -308,7 +315,7 @@ impl Engine {
             self.unread.begin_entry(account, room, read);
             return Ok(());
         }
-        let Pending { asker, call, founder, reply, .. } = pending;
+        let Pending { asker, call, founder, answer, reply, .. } = pending;
         let result = done.and_then(|done| {
             Ok(Json::from(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
@@ -331,7 +338,7 @@ impl Engine {
                 (Done::Channel(id), ..) => json!({ "channel": id }),
                 (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
-                _ => json!({}),
+                _ => answer.unwrap_or(json!({})),
             }))
         });
         self.answer(reply, result)

@@ -26,6 +26,8 @@ const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub enum Step {
     Answer(Value),
+    /// The call has changed this account, and gets this answer once the account's backup has the change.
+    Save(AccountId, Value),
     Updates(Updates),
     Ask(Request),
     /// The call begins again after this.
@@ -321,7 +323,7 @@ impl Engine {
                 let whom = view.find_account(&who)?;
                 self.model.driver.ignore(me, whom, false)?
             }
-            Call::Import { account, keep } => return answer(self.import(asker, &account, keep)?),
+            Call::Import { account, keep } => return self.import(asker, &account, keep),
             Call::Notify { room, level, channel: Some(channel) } => {
                 let room = view.find_room(&room)?;
                 let channel = view.find_channel(room, &channel)?;
@@ -331,8 +333,10 @@ impl Engine {
                 let room = view.find_room(&room)?;
                 self.notifier.set_level(&mut self.model, asker, room, level)?
             }
+            Call::BackUp {} => {}
             Call::RemoveSubscription { id } => {
-                self.notifier.remove_subscription(&self.model, asker, &id)?
+                self.notifier.remove_subscription(&self.model, asker, &id)?;
+                return answer(json!({}));
             }
             Call::Devices {}
             | Call::AddWebhook { .. }
@@ -344,10 +348,10 @@ impl Engine {
             | Call::NoteAttempt(_)
             | Call::Recover { .. } => unreachable!("it has been answered"),
         }
-        answer(json!({}))
+        Ok(Step::Save(me, json!({})))
     }
 
-    fn import(&mut self, asker: &Asker, text: &str, keep: bool) -> Result<Value, Failure> {
+    fn import(&mut self, asker: &Asker, text: &str, keep: bool) -> Result<Step, Failure> {
         let Self { model, unread, .. } = self;
         let mut account = Account::import(text, model.driver.network()).map_err(invalid)?;
         account.stays.retain(|_| !keep);
@@ -368,7 +372,7 @@ impl Engine {
             model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;
         }
         marked.into_iter().try_for_each(|room| unread.adopt_mark(model, id, room))?;
-        Ok(answer)
+        Ok(Step::Save(id, answer))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Carries the driver's publishes, reads and streams to the core, and charges users for them.
 
 mod reads;
+mod reserve;
 
 use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use users::{Kind, RingPosition, User};
 
 use crate::host::{Driver, Host};
 use reads::Reads;
+use reserve::Reserves;
 
 const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The number of the call for the membership. Tickets start above it.
@@ -40,6 +42,7 @@ pub struct Uplink {
     interrupted: BTreeMap<(RoomId, u64), base::Refusal>,
     /// The rooms for which that has changed.
     pub changed: Vec<RoomId>,
+    reserves: Reserves,
     retention: Duration,
     probed: Instant,
 }
@@ -73,12 +76,15 @@ impl Charge {
         payload: &[u8],
         now: Stamp,
     ) -> Result<Self, Refusal> {
+        check(&payer, Kind::Publish, place, now)?;
+        Ok(Self::unchecked(payer, place, payload, now))
+    }
+
+    fn unchecked(payer: Arc<User>, place: RingPosition, payload: &[u8], now: Stamp) -> Self {
         let bytes = MESSAGE_OVERHEAD + payload.len();
-        payer.usage.check(Kind::Publish)?;
-        payer.usage.check_at(now, Kind::Publish, place)?;
         payer.usage.add(Kind::Publish, bytes);
         payer.usage.add_at(now, Kind::Publish, place, bytes as i64);
-        Ok(Self { payer, place, bytes, may_be_kept: false })
+        Self { payer, place, bytes, may_be_kept: false }
     }
 
     pub fn on_try(&mut self, may_be_kept: bool) {
@@ -109,6 +115,7 @@ impl Uplink {
             cut: HashSet::new(),
             interrupted,
             changed,
+            reserves: Reserves::default(),
             retention,
             probed,
         }
@@ -155,12 +162,32 @@ impl Uplink {
             }
             _ => Outgoing::Sealed(seal(sent_at.max(first_try.unwrap_or_default()))?),
         };
-        let charge = Charge::new(payer, place, &payload, now)?;
+        let bytes = MESSAGE_OVERHEAD + payload.len();
+        self.admit(ticket, std::slice::from_ref(&payer), Kind::Publish, place, bytes)?;
+        let charge = Charge::unchecked(payer, place, &payload, now);
         self.publishes.push((ticket.number, outgoing));
         let sent_at = first_try.unwrap_or(sent_at);
         let work = Work::Publish(charge, sent_at, fallback);
         self.calls.insert(ticket.number, (ticket, place, work));
         Ok(sent_at)
+    }
+
+    /// A room is read for as long as any of its readers may read. Past their quota, a backup draws so many `bytes`
+    /// from their reserve.
+    fn admit(
+        &mut self,
+        ticket: Ticket,
+        payers: &[Arc<User>],
+        kind: Kind,
+        place: RingPosition,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        let now = self.host.clock().now();
+        let mut verdicts = payers.iter().map(|payer| check(payer, kind, place, now.wall));
+        match verdicts.clone().find(Result::is_ok).or_else(|| verdicts.next()) {
+            Some(Err(refusal)) if !self.reserves.draw(ticket, payers, kind, bytes, now.instant) => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
     pub fn release(&mut self) {
@@ -191,7 +218,7 @@ impl Uplink {
         let until = until.and_then(|it| Cursor::decode(it, topic.id()).ok()).map(Box::new);
         let (place, after) = (topic.id().into(), Start::After(cursor(after, &topic)));
         let start = if extent == Extent::Last { Start::Latest } else { after };
-        may_read(readers, place, self.host.clock().wall())?;
+        self.admit(ticket, readers, Kind::Read, place, 0)?;
         let (limit, max_bytes) =
             (if extent == Extent::All { mesh::MAX_PAGE } else { 1 }, MAX_PAGE_BYTES);
         let party = (readers.first().map(|it| it.key.clone()), ticket.has_caller());
@@ -220,7 +247,7 @@ impl Uplink {
         after: &str,
     ) -> Result<(), Refusal> {
         let (place, after) = (topic.id().into(), Some(cursor(Some(after), &topic)));
-        may_read(readers, place, self.host.clock().wall())?;
+        self.admit(ticket, readers, Kind::Read, place, 0)?;
         self.submit(ticket.number, Command::Subscribe { topic, after });
         self.calls.insert(ticket.number, (ticket, place, Work::Follow));
         Ok(())
@@ -294,8 +321,10 @@ impl Uplink {
                 driver.on_published(ticket, result);
             }
             (Reply::Page(page), Work::Read(until)) => {
+                let until = until.take();
                 let page = page.map_err(refused).map(|page| {
                     let bytes = MESSAGE_OVERHEAD + page.messages.iter().map(size).sum::<usize>();
+                    _ = self.admit(ticket, readers, Kind::Read, place, bytes);
                     for reader in readers {
                         reader.usage.add_shared(bytes, readers.len());
                         reader.usage.add_at(now, Kind::Read, place, (bytes / readers.len()) as i64);
@@ -315,11 +344,14 @@ impl Uplink {
                 self.reads.end(number);
                 self.start_reads();
             }
-            (Reply::Event(event), Work::Follow) if may_read(readers, place, now).is_ok() => {
-                readers
-                    .iter()
-                    .for_each(|it| it.usage.add_shared(size(&event.message), readers.len()));
-                return driver.on_event(ticket, Some(event.message), event.cursor.encode());
+            (Reply::Event(event), Work::Follow) => {
+                let bytes = size(&event.message);
+                if self.admit(ticket, readers, Kind::Read, place, bytes).is_ok() {
+                    readers.iter().for_each(|it| it.usage.add_shared(bytes, readers.len()));
+                    return driver.on_event(ticket, Some(event.message), event.cursor.encode());
+                }
+                self.unfollow(ticket);
+                driver.on_stream_end(ticket);
             }
             (Reply::Subscribed(Ok(cursor)), Work::Follow) => {
                 return driver.on_event(ticket, None, cursor.encode());
@@ -327,10 +359,6 @@ impl Uplink {
             (Reply::Subscribed(Err(reason)), Work::Follow) => {
                 self.unfollow(ticket);
                 driver.on_stream_refused(ticket, refused(reason));
-            }
-            (Reply::Event(_), Work::Follow) => {
-                self.unfollow(ticket);
-                driver.on_stream_end(ticket);
             }
             (Reply::Notice(Notice::Interrupted(reason)), _) if !driver.is_of_old_topic(ticket) => {
                 return self.interrupt(ticket, Some(reason));
@@ -374,13 +402,8 @@ pub fn network(node: NodeId, membership: mesh::Membership) -> Network {
     Network { node, charter, credential, directory, retention: mesh::RETENTION }
 }
 
-/// A room is read for as long as any of its readers may read.
-fn may_read(readers: &[Arc<User>], place: RingPosition, now: Stamp) -> Result<(), Refusal> {
-    let check = |User { usage, .. }: &User| {
-        usage.check(Kind::Read).and_then(|()| usage.check_at(now, Kind::Read, place))
-    };
-    let mut verdicts = readers.iter().map(|reader| check(reader));
-    verdicts.clone().find(Result::is_ok).or_else(|| verdicts.next()).unwrap_or(Ok(()))
+fn check(User { usage, .. }: &User, kind: Kind, place: RingPosition, now: Stamp) -> Result<(), Refusal> {
+    usage.check(kind).and_then(|()| usage.check_at(now, kind, place))
 }
 
 /// One that cannot be read costs only a read from the start.

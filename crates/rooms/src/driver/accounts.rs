@@ -66,7 +66,7 @@ impl<E: Clone> Driver<E> {
         self.seat(account);
         self.announce(id);
         self.announce_change(id);
-        self.added.push(id);
+        self.pressing.push(id);
         Ok(id)
     }
 
@@ -112,7 +112,7 @@ impl<E: Clone> Driver<E> {
             self.space(joined.address).map(|(space, _)| space.accounts.remove(&id));
         }
         self.inboxes.remove(&id).into_iter().for_each(|mut inbox| inbox.reset(&mut self.cx));
-        self.backups.remove(&id).into_iter().for_each(|mut it| it.feed.reset(&mut self.cx));
+        self.backups.remove(&id).into_iter().for_each(|it| it.close(&mut self.cx));
         self.cx.save(Slot::Marks(id), None);
         self.announce_change(id);
     }
@@ -302,17 +302,18 @@ impl<E: Clone> Driver<E> {
     /// Its sender is not told.
     pub fn decline(&mut self, id: AccountId, invitation: RecordId) -> Result<(), Error<E>> {
         let is_accepted = self.accepted(id, invitation).is_some();
-        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
+        let account = self.accounts.get(&id).ok_or(Error::NoAccount)?;
         account.inbox.get(&invitation).filter(|_| !is_accepted).ok_or(Error::NoInvitation)?;
-        let open = account.invitations(&self.cx.network).find(|(it, _)| it.id == invitation);
-        if let Some((Signed { author, body, .. }, _)) = open {
-            self.answer(id, |it| it.author == author && it.body.address == body.address);
+        let open = Vec::from_iter(account.invitations(&self.cx.network).map(|it| it.0));
+        if let Some(Signed { author, body, .. }) = open.iter().find(|it| it.id == invitation) {
+            let alike = open.iter().filter(|it| it.author == *author && it.body.address == body.address);
+            alike.for_each(|it| self.change(id, Fact::Declined(it.id)));
         }
         self.announce_change(id);
         Ok(())
     }
 
-    fn answer(&mut self, id: AccountId, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
+    pub(super) fn answer(&mut self, id: AccountId, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
         self.tidy_inbox(id, |Self { accounts, cx, .. }| {
             accounts.entry(id).and_modify(|it| it.answer(&cx.network, is_meant));
         });

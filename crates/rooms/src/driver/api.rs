@@ -38,6 +38,9 @@ pub enum Request {
     RefreshLog(RoomId),
     /// Done once the node has every invitation to the account that was acknowledged before it was asked.
     RefreshInbox,
+    /// Done once the account's backup has every entry that the account had when it was asked, or a later one. If that
+    /// fails, they are still sent until they are stored.
+    BackUp,
     /// Reads the account's backup to its end.
     RefreshBackup,
     /// The same for who is in the account's rooms.
@@ -219,6 +222,10 @@ impl Ticket {
 
     pub fn is_of_log(&self) -> bool {
         matches!(self.source, Source::Log(_))
+    }
+
+    pub fn is_of_backup(&self) -> bool {
+        matches!(self.source, Source::Backup(_))
     }
 
     /// `None` if it is for an inbox or a backup.

@@ -1,32 +1,54 @@
 //! Follows each account's backup, and keeps it up to date.
 //!
-//! Joining and leaving write to it themselves, before they are answered.
+//! Joining and leaving write to it themselves, before they are answered. Any other change holds on this node at once,
+//! and is sent until it is stored. Its call [waits](super::Request::BackUp) for that.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::{Instant, Stamp};
 
-use super::api::{Output, Source, Ticket};
+use super::api::{Done, Output, Source, Ticket};
 use super::feed::{Feed, LONGEST_UNREAD};
+use super::jobs::{MAX_JOBS, PATIENCE};
 use super::space::upkeep_interval;
 use super::{Cx, Driver};
 use crate::backup::{Entry, Fact};
-use crate::{Account, AccountId, Stay};
+use crate::{Account, AccountId, Error, Stay};
+
+/// The pause after a publish that has failed. It doubles, up to that between two upkeeps.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Backup<E> {
     pub feed: Feed<E>,
     /// How long its keepers hold a message, once they have said.
     retention: Option<Duration>,
-    publishing: Option<(Ticket, Vec<Entry>)>,
+    publishing: Option<Publishing>,
+    pause: Duration,
+    waiting: Vec<Waiter>,
     /// Its last upkeep has found entries to publish.
     is_fading: bool,
     next_upkeep: Instant,
 }
 
+struct Publishing {
+    ticket: Ticket,
+    entries: Vec<Entry>,
+    /// It has all that was unsaved as it left.
+    is_whole: bool,
+}
+
+/// A call that waits for the entries which the account had when it came.
+struct Waiter {
+    call: u64,
+    number: u64,
+    deadline: Instant,
+}
+
 impl<E: Clone> Backup<E> {
     pub fn new(cx: &Cx<E>, account: &Account) -> Self {
         let feed = Feed::new(Source::Backup(account.id()), account.backup(&cx.network));
-        Self { feed, retention: None, publishing: None, is_fading: false, next_upkeep: Instant(0) }
+        Self { feed, retention: None, publishing: None, pause: FIRST_PAUSE, waiting: Vec::new(), is_fading: false, next_upkeep: Instant(0) }
     }
 
     pub fn set_retention(&mut self, retention: Duration) {
@@ -38,7 +60,7 @@ impl<E: Clone> Backup<E> {
     /// Whether all that the time may bring can wait for minutes.
     pub fn is_at_rest(&self, cx: &Cx<E>) -> bool {
         let retention = self.retention.unwrap_or(cx.network.retention).min(cx.network.retention);
-        self.feed.is_at_rest() && !self.is_fading && retention >= LONGEST_UNREAD
+        self.feed.is_at_rest() && !self.is_fading && self.waiting.is_empty() && retention >= LONGEST_UNREAD
     }
 
     pub fn drive(&mut self, cx: &mut Cx<E>, account: &mut Account) {
@@ -47,11 +69,17 @@ impl<E: Clone> Backup<E> {
         self.feed.watch_retention(cx, retention);
         account.is_out_of_touch =
             self.feed.has_been_read() && !self.feed.was_read_within(cx, retention - retention / 3);
+        if !self.waiting.is_empty() && account.unsaved().next().is_none() {
+            self.answer(cx, |_| true, Ok(Done::Ok));
+        }
+        let now = cx.now.instant;
+        self.answer(cx, |it| it.deadline <= now, Err(Error::Unsaved(self.feed.hold_up.clone())));
         if account.is_catching_up || self.publishing.is_some() || cx.now.instant < self.next_upkeep
         {
             return;
         }
         self.next_upkeep = cx.now.instant + upkeep_interval(cx, retention);
+        account.forget_declines(cx.now.wall - 2 * retention.max(cx.network.retention));
         self.is_fading = !account.fading(cx.now.wall - retention / 2).is_empty();
         if !self.is_fading {
             return;
@@ -62,7 +90,20 @@ impl<E: Clone> Backup<E> {
         let (topic, payload) =
             (self.feed.topic.clone(), account.seal_entries(&entries, &mut cx.rng));
         cx.push(Output::Publish { ticket, payer, topic, payload, keyed: None });
-        self.publishing = Some((ticket, entries));
+        let subjects = BTreeSet::from_iter(entries.iter().map(|it| it.fact.subject()));
+        let is_whole = account.unsaved().all(|it| subjects.contains(&it));
+        self.publishing = Some(Publishing { ticket, entries, is_whole });
+    }
+
+    /// The node no longer has the account.
+    pub fn close(mut self, cx: &mut Cx<E>) {
+        self.feed.reset(cx);
+        self.answer(cx, |_| true, Err(Error::NoAccount));
+    }
+
+    fn answer(&mut self, cx: &mut Cx<E>, is_meant: impl Fn(&Waiter) -> bool, answer: Result<Done, Error<E>>) {
+        let meant = self.waiting.extract_if(.., |it| is_meant(it));
+        cx.outputs.extend(meant.map(|it| Output::Answer(it.call, answer.clone())));
     }
 }
 
@@ -70,6 +111,25 @@ impl<E: Clone> Driver<E> {
     /// Tells the nodes from which the account has come to give it up.
     pub fn end_stays(&mut self, id: AccountId, stays: Vec<Stay>) {
         stays.into_iter().for_each(|stay| self.change(id, Fact::Ended(stay)));
+    }
+
+    pub(super) fn back_up(&mut self, call: u64, id: AccountId) -> Result<(), Error<E>> {
+        let backup = self.backups.get_mut(&id).ok_or(Error::NoAccount)?;
+        if backup.waiting.len() >= MAX_JOBS {
+            return Err(Error::Unsaved(None));
+        }
+        let (number, deadline) = (self.cx.number(), self.cx.now.instant + PATIENCE);
+        backup.waiting.push(Waiter { call, number, deadline });
+        self.press(id);
+        Ok(())
+    }
+
+    /// Has the next poll publish, if a call waits for that.
+    fn press(&mut self, id: AccountId) {
+        if let Some(backup) = self.backups.get_mut(&id).filter(|it| !it.waiting.is_empty()) {
+            backup.next_upkeep = Instant(0);
+            self.pressing.push(id);
+        }
     }
 
     /// Changes an account at once, and its backup soon.
@@ -107,6 +167,7 @@ impl<E: Clone> Driver<E> {
                         .into_iter()
                         .for_each(|it| _ = it.accounts.remove(&id));
                 }
+                Fact::Declined(invitation) => self.answer(id, |it| it.id == invitation),
                 Fact::Ignores(..) | Fact::Level(..) | Fact::Ended(_) => {}
             }
         }
@@ -134,6 +195,7 @@ impl<E: Clone> Driver<E> {
             self.announce(id);
             // Its jobs have waited for this.
             self.touched.extend(Vec::from_iter(self.rooms_with_jobs(id)));
+            self.press(id);
         }
         // What it has only read may lie on one store, so it makes a copy of its own.
         self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));
@@ -152,10 +214,23 @@ impl<E: Clone> Driver<E> {
         ticket: Ticket,
         sent_at: Result<Stamp, E>,
     ) {
-        let backup = self.backups.get_mut(&id);
-        let published = backup.and_then(|it| it.publishing.take_if(|it| it.0 == ticket));
-        if let (Some((_, entries)), Ok(sent_at)) = (published, sent_at) {
-            self.apply(id, entries.into_iter().map(|entry| (entry, sent_at)));
+        let Some(backup) = self.backups.get_mut(&id) else { return };
+        let Some(Publishing { entries, is_whole, .. }) = backup.publishing.take_if(|it| it.ticket == ticket) else {
+            return;
+        };
+        let is_earlier = |it: &Waiter| it.number < ticket.number;
+        match sent_at {
+            Ok(sent_at) => {
+                backup.pause = FIRST_PAUSE;
+                backup.answer(&mut self.cx, |it| is_whole && is_earlier(it), Ok(Done::Ok));
+                self.apply(id, entries.into_iter().map(|entry| (entry, sent_at)));
+            }
+            Err(error) => {
+                backup.next_upkeep = backup.next_upkeep.min(self.cx.now.instant + backup.pause);
+                backup.pause = LONGEST_UNREAD.min(2 * backup.pause);
+                backup.answer(&mut self.cx, is_earlier, Err(Error::Unsaved(Some(error))));
+            }
         }
+        self.press(id);
     }
 }

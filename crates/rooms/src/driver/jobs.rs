@@ -31,7 +31,7 @@ pub(super) const READ_AHEAD: Duration = Duration::from_secs(1);
 /// What a join had read when it ran out of time is kept so long for its retry.
 const RETRY_WITHIN: Duration = Duration::from_secs(300);
 /// Of one account in one room.
-const MAX_JOBS: usize = 256;
+pub(super) const MAX_JOBS: usize = 256;
 
 pub(super) enum Task {
     Create(About),

@@ -78,8 +78,8 @@ pub struct Driver<E> {
     touched: BTreeSet<RoomId>,
     /// Those that had jobs after it.
     working: BTreeSet<RoomId>,
-    /// The accounts that have been added since then.
-    added: Vec<AccountId>,
+    /// The accounts that cannot wait for a tick: those that have been added since then, or have calls that wait.
+    pressing: Vec<AccountId>,
     /// The feeds whose cursors have moved since then.
     moved: BTreeSet<Source>,
     /// Those that have just been saved, each with when it may be again, and whether it has moved since.
@@ -215,7 +215,7 @@ impl<E: Clone> Driver<E> {
             touched,
             moved,
             working: BTreeSet::new(),
-            added: Vec::new(),
+            pressing: Vec::new(),
             lagging: BTreeMap::new(),
             next_tick,
             ticked: now.wall,
@@ -547,6 +547,7 @@ impl<E: Clone> Driver<E> {
             Request::RefreshInbox => {
                 return self.refresh(call, id, vec![Source::Inbox(id)], Vec::new());
             }
+            Request::BackUp => return self.back_up(call, id),
             Request::RefreshBackup => {
                 return self.refresh(call, id, vec![Source::Backup(id)], Vec::new());
             }
@@ -684,7 +685,7 @@ impl<E: Clone> Driver<E> {
     /// Does the work that inputs and the time have left. What the outputs store belongs in one transaction.
     pub fn poll(&mut self, now: Now) -> Vec<Output<E>> {
         self.cx.now = now;
-        mem::take(&mut self.added).into_iter().for_each(|id| self.drive_account(id));
+        mem::take(&mut self.pressing).into_iter().for_each(|id| self.drive_account(id));
         if now.instant >= self.next_tick {
             self.tick();
         }
