@@ -260,6 +260,28 @@ impl Database {
         }
     }
 
+    /// Whether no byte is left of what a [plain] file has [erased](Self::note_erasure). Those of earlier releases
+    /// may have any.
+    pub fn is_scrubbed(&self) -> Result<bool> {
+        Ok(self.one("SELECT 1 FROM sqlite_schema WHERE name = 'scrubbed'", [], |_| Ok(()))?.is_some())
+    }
+
+    /// This transaction deletes a secret.
+    pub fn note_erasure(&self) -> Result<()> {
+        self.write("DROP TABLE IF EXISTS scrubbed", []).map(drop)
+    }
+
+    /// Commits, writes the file anew, and removes its old copies. SQLite zeroes a row that it deletes, but not what it
+    /// has left behind when it moved that row earlier. After a failure the file is as it was.
+    pub fn scrub(&self) -> Result<()> {
+        self.commit()?;
+        self.naming(|| {
+            self.connection.execute_batch("PRAGMA temp_store = MEMORY; VACUUM")?;
+            plain::remove_leftovers(&self.path)?;
+            Ok(self.connection.execute_batch("CREATE TABLE IF NOT EXISTS scrubbed (unused)")?)
+        })
+    }
+
     /// Moves all of the log into the file, and empties it. Returns false if a reader prevents that.
     pub fn truncate_log(&self) -> Result<bool> {
         self.naming(|| wal::truncate(&self.connection))

@@ -1,6 +1,7 @@
 //! Accounts and rooms.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -42,6 +43,8 @@ const HARMLESS: &[&str] = &[
     "export",
     "recover",
 ];
+/// How often [`Endpoint::fetch_all`] goes through a room.
+const MAX_PASSES: usize = 3;
 /// How long a sign-up, or a file's calls, are retried while none of them succeeds.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -167,6 +170,44 @@ impl Endpoint {
     pub async fn fetch_page(&self, room: &str, after: u64) -> Result<Value, Error> {
         let call = json!({ "type": "messages", "room": room, "after": after, "limit": 500 });
         self.insist(call, &AtomicUsize::new(0)).await
+    }
+
+    /// Gives `take` each of a room's messages once, oldest first, or fails. If the node reads the room anew
+    /// meanwhile, and so changes its positions, those that a page has missed for that come last.
+    pub async fn fetch_all<E: From<Error>>(
+        &self,
+        room: &str,
+        mut take: impl FnMut(&Value) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut seen, answered) = (HashSet::new(), AtomicUsize::new(0));
+        for _ in 0..MAX_PASSES {
+            // The cursor must stand for all that the room has by now.
+            self.insist(json!({ "type": "messages", "room": room, "limit": 1 }), &answered).await?;
+            let cursor = self.insist(json!({ "type": "updates" }), &answered).await?["cursor"].take();
+            let mut after = Some(0);
+            while let Some(position) = after {
+                let page = self.fetch_page(room, position).await?;
+                let messages = page["messages"].as_array().into_iter().flatten();
+                messages.filter(|it| seen.insert(it["id"].to_string())).try_for_each(&mut take)?;
+                after = page["newer"].as_u64();
+            }
+            if !self.is_rebuilt_since(cursor).await? {
+                return Ok(());
+            }
+        }
+        let problem = "the node keeps reading the room anew, so messages may be missing; try again";
+        Err(Error::from(crate::Refusal::new(Code::Unavailable, problem)).into())
+    }
+
+    async fn is_rebuilt_since(&self, mut cursor: Value) -> Result<bool, Error> {
+        loop {
+            let call = json!({ "type": "updates", "after": cursor });
+            let mut updates = self.insist(call, &AtomicUsize::new(0)).await?;
+            if updates["rebuilt"] == true || updates["more"] != true {
+                return Ok(updates["rebuilt"] == true);
+            }
+            cursor = updates["cursor"].take();
+        }
     }
 
     /// Fetches the file of a `message`, as a page has it. `progress` hears how many bytes have come.

@@ -5,7 +5,7 @@
 //! damage to them does not pass for a write that a crash tore.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -58,11 +58,33 @@ pub fn check(path: &Path, schema: &str) -> Result<()> {
 
 /// Copies the file as of one moment, with its lines, though a node may be writing it.
 pub fn back_up(from: &Path, to: &Path) -> Result<()> {
-    let connection = Connection::open_with_flags(from, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-    // Closing it would end the lock, so it outlasts the transaction.
-    let mut file = File::open(from)?;
+    let bytes = read_whole(from)?;
+    Ok(durable::replace(to, |copy| copy.write_all(&bytes))?)
+}
+
+/// Its lock keeps the node from committing, so it must not last while another disk is written.
+fn read_whole(path: &Path) -> Result<Vec<u8>> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.execute_batch("BEGIN; PRAGMA schema_version")?;
-    Ok(durable::replace(to, |copy| io::copy(&mut file, copy).map(drop))?)
+    Ok(fs::read(path)?)
+}
+
+/// Removes the old copies and journals that were put aside, and a draft that a crash has left.
+pub fn remove_leftovers(path: &Path) -> Result<()> {
+    let path = &path.canonicalize()?;
+    let starts = [".migrated-", "-journal.unfit-", DRAFT].map(|it| beside(path, it));
+    for entry in path.parent().expect("it is a file").read_dir()? {
+        let other = entry?.path();
+        let bytes = other.as_os_str().as_encoded_bytes();
+        let is_leftover = |start: &PathBuf| {
+            let rest = bytes.strip_prefix(start.as_os_str().as_encoded_bytes());
+            rest.is_some_and(|it| it.iter().all(u8::is_ascii_digit))
+        };
+        if starts.iter().any(is_leftover) {
+            fs::remove_file(other)?;
+        }
+    }
+    Ok(durable::sync_name(path)?)
 }
 
 /// Puts a copy of `source` at `path` at one stroke.

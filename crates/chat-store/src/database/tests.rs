@@ -232,3 +232,31 @@ fn no_failed_read_costs_a_row_of_a_file_that_a_kill_has_left_with_a_journal() {
 fn no_failed_read_costs_a_row_of_a_file_with_lines() {
     assert_that_no_failed_read_costs_a_row(&with_lines_after(12, 2).0, None, 16);
 }
+
+#[test]
+fn a_scrub_leaves_no_byte_of_a_deleted_row_in_the_file_or_beside_it() {
+    let (folder, path) = folder();
+    let secret = b"a key that has moved";
+    let holders = || {
+        let files = folder.path().read_dir().unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+        files.filter(|it| it.windows(secret.len()).any(|it| it == secret)).count()
+    };
+    // As an earlier release leaves it.
+    let old = Database::prepare(&path, Connection::open(&path).unwrap(), "", 1).unwrap();
+    old.save(Saved { key: vec![], value: Some(secret.repeat(1000)), is_of_account: true }).unwrap();
+    commit(&old, 0..20);
+    old.save(Saved { key: vec![], value: None, is_of_account: true }).unwrap();
+    old.commit().unwrap();
+    drop(old);
+    for suffix in [".migrated-17", "-journal.unfit-18", ".migrated-kept-by-the-operator"] {
+        fs::copy(&path, plain::beside(&path, suffix)).unwrap();
+    }
+    let database = open(&path);
+    assert_eq!((database.is_scrubbed().unwrap(), holders()), (false, 4));
+    database.scrub().unwrap();
+    assert_eq!((open(&path).is_scrubbed().unwrap(), holders()), (true, 1));
+    assert_eq!(database.saved().unwrap().len(), 20);
+    database.note_erasure().unwrap();
+    database.commit().unwrap();
+    assert!(!open(&path).is_scrubbed().unwrap());
+}

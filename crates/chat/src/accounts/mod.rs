@@ -50,6 +50,8 @@ pub struct Accounts {
     with_news: Vec<AccountId>,
     /// Their bells ring after the commit.
     seated: Vec<AccountId>,
+    may_need_scrub: bool,
+    next_scrub: base::Instant,
 }
 
 impl Accounts {
@@ -75,6 +77,8 @@ impl Accounts {
             merges,
             with_news,
             seated,
+            may_need_scrub: true,
+            next_scrub: base::Instant::default(),
         };
         this.follow_admin(driver)?;
         let users = this.host.users().by_key();

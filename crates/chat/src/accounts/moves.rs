@@ -3,6 +3,8 @@
 //! An export names the account's [stay](rooms::Stay) here. The node that imports it ends that stay in the account's
 //! backup, which this node follows. It then erases the key, in the users' log first.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use rooms::{Account, AccountId};
 
@@ -10,6 +12,11 @@ use super::Accounts;
 use crate::asker::Asker;
 use crate::failure::Failure;
 use crate::host::Driver;
+
+/// Writing the file anew takes at most one part in so many of the time.
+const SCRUB_SHARES: u32 = 20;
+/// It needs room for a second copy, and rooms go on without that.
+const SCRUB_RETRY: Duration = Duration::from_secs(600);
 
 impl Accounts {
     /// Takes in an export of the asker's account, or gives them that account in place of theirs.
@@ -63,13 +70,38 @@ impl Accounts {
             if self.of_user(&key) == Some(id) {
                 tracing::info!(user = name, "their account has moved to another node");
                 self.unseat(driver, id);
+                self.note_erasure()?;
             }
             if self.registry.owner_of(id)?.is_some_and(|it| it.key == key) {
                 self.registry.remove_owner(id)?;
             }
-            if let Some((export, _)) = self.retired(driver, id, &name)? {
+            while let Some((export, _)) = self.retired(driver, id, &name)? {
                 self.registry.remove_retired(&name, &export)?;
+                self.note_erasure()?;
             }
+        }
+        Ok(())
+    }
+
+    fn note_erasure(&mut self) -> Result<()> {
+        self.may_need_scrub = true;
+        self.registry.0.note_erasure()
+    }
+
+    /// After a commit: rids `accounts.db` of the last bytes of the keys that it has erased. Until the users' log is
+    /// trusted, the file's old copies may have keys that nothing else has.
+    pub fn scrub(&mut self) -> Result<()> {
+        let (clock, database) = (self.host.clock(), &self.registry.0);
+        if !self.may_need_scrub || !self.is_log_trusted() || clock.instant() < self.next_scrub {
+            return Ok(());
+        }
+        let start = clock.instant();
+        let result = if database.is_scrubbed()? { Ok(()) } else { database.scrub() };
+        self.may_need_scrub = result.is_err();
+        self.next_scrub = start + clock.since(start) * SCRUB_SHARES;
+        if let Err(error) = result {
+            tracing::warn!("bytes of erased keys may be left, until this succeeds: {error:#}");
+            self.next_scrub = self.next_scrub + SCRUB_RETRY;
         }
         Ok(())
     }

@@ -174,6 +174,7 @@ impl Engine {
         self.work_a_round()?;
         self.unread.follow_siblings(&mut self.model)?;
         self.commit()?;
+        self.model.accounts.scrub()?;
         self.searches.start(&self.model, |room, time| {
             self.turns.has_work_from_before(&Party::Mail(Subject::Room(room)), time)
         })?;

@@ -42,7 +42,7 @@ enum Action {
 pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     let mut call = match action {
         Action::Call(Call::Export { room: Some(room) }) => {
-            return export(target.endpoint()?, &room).await;
+            return target.endpoint()?.fetch_all(&room, print::json).await;
         }
         Action::Call(call) => call,
         Action::Tail => return tail(target.endpoint()?, format).await,
@@ -76,19 +76,6 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     }
     let me = async { target.endpoint().ok()?.chat(&Call::Me {}).await.ok() };
     Ok(lines(&call, answer, me).await.iter().try_for_each(|line| say!("{}", safe(line)))?)
-}
-
-/// A line for each message, oldest first.
-async fn export(endpoint: Endpoint, room: &str) -> Result<()> {
-    let mut after = Some(0);
-    while let Some(position) = after {
-        let page = endpoint.fetch_page(room, position).await?;
-        for message in page["messages"].as_array().into_iter().flatten() {
-            print::json(message)?;
-        }
-        after = page["newer"].as_u64();
-    }
-    Ok(())
 }
 
 async fn upload(
