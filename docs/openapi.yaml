@@ -2114,6 +2114,10 @@ components:
         device: { oneOf: [{ $ref: "#/components/schemas/Device" }, { type: "null" }] }
         is_admin: { type: boolean }
         catching_up: { type: boolean, description: "Rooms may be missing for now." }
+        moved:
+          type: array
+          items: { $ref: "#/components/schemas/AccountId" }
+          description: While the account is in no room, any earlier ones that an import elsewhere has ended here.
         resume: { $ref: "#/components/schemas/Resume" }
         cursor: { $ref: "#/components/schemas/Count" }
 

@@ -1,4 +1,4 @@
-// Updates are pushed, and asked for only from a node that cannot push them.
+// Updates are pushed, and never asked for.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -8,25 +8,22 @@ import { shows, startNetwork } from "./rooms-page.ts";
 
 const { pair } = await startNetwork();
 
-for (const isOld of [false, true]) {
-  test(`the page follows its rooms on a node that ${isOld ? "cannot push" : "pushes"}`, async (t) => {
-    const { ada, bob, room } = await pair(t, "public");
-    const asked = new Set<string>();
-    await bob.page.routeWebSocket(/v1\/chat/, (socket) => {
-      const server = socket.connectToServer();
-      socket.onMessage((text) => {
-        const { type, tag } = JSON.parse(String(text)) as Frame;
-        asked.add(type);
-        if (!isOld || type !== "follow") return server.send(text);
-        socket.send(JSON.stringify({ type: "error", tag, error: "invalid", message: "unknown" }));
-      });
+test("the page follows its rooms by what the node pushes", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  const asked = new Set<string>();
+  await bob.page.routeWebSocket(/v1\/chat/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((text) => {
+      const { type } = JSON.parse(String(text)) as Frame;
+      asked.add(type);
+      server.send(text);
     });
-    await bob.page.reload();
-    await bob.page.getByText("No messages yet").waitFor();
-    for (const [at, text] of numbered(3).entries()) {
-      await ada.api.call("send", { room, text });
-      await shows(bob.page, numbered(at + 1));
-    }
-    assert.deepEqual([asked.has("follow"), asked.has("updates")], [true, isOld]);
   });
-}
+  await bob.page.reload();
+  await bob.page.getByText("No messages yet").waitFor();
+  for (const [at, text] of numbered(3).entries()) {
+    await ada.api.call("send", { room, text });
+    await shows(bob.page, numbered(at + 1));
+  }
+  assert.deepEqual([asked.has("follow"), asked.has("updates")], [true, false]);
+});

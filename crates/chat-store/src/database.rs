@@ -263,7 +263,9 @@ impl Database {
     /// Whether no byte is left of what a [plain] file has [erased](Self::note_erasure). Those of earlier releases
     /// may have any.
     pub fn is_scrubbed(&self) -> Result<bool> {
-        Ok(self.one("SELECT 1 FROM sqlite_schema WHERE name = 'scrubbed'", [], |_| Ok(()))?.is_some())
+        Ok(self
+            .one("SELECT 1 FROM sqlite_schema WHERE name = 'scrubbed'", [], |_| Ok(()))?
+            .is_some())
     }
 
     /// This transaction deletes a secret.

@@ -26,6 +26,9 @@ pub struct Me {
     pub is_admin: bool,
     /// The node has yet to check its disk against the network, so rooms may be missing.
     pub catching_up: bool,
+    /// While the account is in no room: the user's earlier ones, which an import elsewhere has ended here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moved: Vec<AccountId>,
     /// For `updates`.
     pub cursor: Number,
     /// The same on a sibling.

@@ -548,19 +548,61 @@ impl Call {
     pub(super) fn room(&self) -> Option<&str> {
         use Call::*;
         match self {
-            Leave { room } | Send { room, .. } | Upload { room, .. } | Download { room, .. }
-            | Preview { room, .. } | Typing { room } | Edit { room, .. } | React { room, .. }
-            | Unreact { room, .. } | MarkRead { room, .. } | Members { room, .. } | Describe { room, .. }
-            | Invite { room, .. } | Link { room } | CloseLinks { room, .. } | SetRole { room, .. }
-            | Remove { room, .. } | Ban { room, .. } | Unban { room, .. } | Delete { room, .. }
-            | Purge { room, .. } | AddChannel { room, .. } | SetChannel { room, .. } | SetRules { room, .. }
-            | Approve { room, .. } | TimeOut { room, .. } | Report { room, .. } | Reports { room }
-            | Dismiss { room, .. } | AddHook { room, .. } | Notify { room, .. } | Locate { room, .. }
-            | Refresh { room } | SendFile(Attachment { room, .. }) => Some(room),
+            Leave { room }
+            | Send { room, .. }
+            | Upload { room, .. }
+            | Download { room, .. }
+            | Preview { room, .. }
+            | Typing { room }
+            | Edit { room, .. }
+            | React { room, .. }
+            | Unreact { room, .. }
+            | MarkRead { room, .. }
+            | Members { room, .. }
+            | Describe { room, .. }
+            | Invite { room, .. }
+            | Link { room }
+            | CloseLinks { room, .. }
+            | SetRole { room, .. }
+            | Remove { room, .. }
+            | Ban { room, .. }
+            | Unban { room, .. }
+            | Delete { room, .. }
+            | Purge { room, .. }
+            | AddChannel { room, .. }
+            | SetChannel { room, .. }
+            | SetRules { room, .. }
+            | Approve { room, .. }
+            | TimeOut { room, .. }
+            | Report { room, .. }
+            | Reports { room }
+            | Dismiss { room, .. }
+            | AddHook { room, .. }
+            | Notify { room, .. }
+            | Locate { room, .. }
+            | Refresh { room }
+            | SendFile(Attachment { room, .. }) => Some(room),
             Messages(query) => (!query.partial).then_some(&query.room),
             Self::Search(search) => search.room.as_deref(),
             _ => None,
         }
+    }
+
+    /// Whether it changes something for an account that need not be in any room.
+    pub(super) fn may_be_first_write(&self) -> bool {
+        use Call::*;
+        matches!(
+            self,
+            Rename { .. }
+                | Ignore { .. }
+                | Unignore { .. }
+                | Create { .. }
+                | CreateCommunity { .. }
+                | Join { .. }
+                | Accept { .. }
+                | Decline { .. }
+                | Direct { .. }
+        )
     }
 
     pub fn only_reads(&self) -> bool {

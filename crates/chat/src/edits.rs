@@ -1,6 +1,6 @@
 //! Publishes again the edits and reactions that stores would drop before their messages.
 //!
-//! After half of the retention an author's node signs one anew, which nodes of 0.4.0 read too. If that has not
+//! After half of the retention an author's node signs one anew. If that has not
 //! happened after two thirds, any member's node [carries](Request::Carry) the one that it has.
 
 use std::collections::{BTreeMap, HashMap};

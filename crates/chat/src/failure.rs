@@ -33,7 +33,8 @@ impl From<Error<Refusal>> for Failure {
         let code = match error {
             Network(refusal) => return refusal.into(),
             Unsaved(Some(ref cause)) => {
-                return Refusal::new(Code::Unavailable, format!("{error} ({})", cause.message)).into();
+                return Refusal::new(Code::Unavailable, format!("{error} ({})", cause.message))
+                    .into();
             }
             SlowMode(_) => return Refusal::new(Code::Throttled, error.to_string()).unsent().into(),
             NoChannel => Code::NotFound,
@@ -51,7 +52,9 @@ impl From<Error<Refusal>> for Failure {
             PublicLink | LinksUnordered => Code::Invalid,
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
-            Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed | Unsaved(None) => Code::Unavailable,
+            Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed | Unsaved(None) => {
+                Code::Unavailable
+            }
         };
         let refusal = Refusal::new(code, error.to_string());
         match error {

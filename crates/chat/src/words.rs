@@ -135,7 +135,17 @@ fn me(me: Me) -> Vec<String> {
     let ignored = me.ignored.iter().map(|account| format!("ignoring {account}"));
     let account = format!("account {}  {}", me.account, me.name);
     let doubt = me.catching_up.then(|| "The node is still reading this list.".into());
-    [account].into_iter().chain(doubt).chain(rooms).chain(invitations).chain(ignored).collect()
+    let moved = me.moved.iter().map(|it| {
+        format!("Your account {it} has moved: its export was imported on another node. If not by you, it is stolen.")
+    });
+    [account]
+        .into_iter()
+        .chain(doubt)
+        .chain(moved)
+        .chain(rooms)
+        .chain(invitations)
+        .chain(ignored)
+        .collect()
 }
 
 fn community(it: &Community) -> Vec<String> {

@@ -183,7 +183,8 @@ impl Endpoint {
         for _ in 0..MAX_PASSES {
             // The cursor must stand for all that the room has by now.
             self.insist(json!({ "type": "messages", "room": room, "limit": 1 }), &answered).await?;
-            let cursor = self.insist(json!({ "type": "updates" }), &answered).await?["cursor"].take();
+            let cursor =
+                self.insist(json!({ "type": "updates" }), &answered).await?["cursor"].take();
             let mut after = Some(0);
             while let Some(position) = after {
                 let page = self.fetch_page(room, position).await?;

@@ -16,7 +16,7 @@ use crate::town::{PATIENCE, RETRY_PAUSE, Town};
 pub struct Person {
     pub node: Node,
     pub(crate) town: Town,
-    user: Arc<User>,
+    pub user: Arc<User>,
 }
 
 impl Person {

@@ -134,7 +134,11 @@ struct Annex {
 }
 
 #[derive(Deserialize)]
-struct Row(Account, #[serde(deserialize_with = "read_if_there")] Option<Annex>, #[serde(deserialize_with = "read_if_there")] Versions);
+struct Row(
+    Account,
+    #[serde(deserialize_with = "read_if_there")] Option<Annex>,
+    #[serde(deserialize_with = "read_if_there")] Versions,
+);
 
 #[derive(Deserialize)]
 struct MarksRow(Marks, #[serde(deserialize_with = "read_if_there")] Vec<Option<Stamp>>);
@@ -198,7 +202,10 @@ impl Account {
     }
 
     pub(crate) fn load(row: &[u8]) -> Option<Self> {
-        decode(row).map(|Row(account, annex, later_versions)| Self { later_versions, ..account.with(annex) })
+        decode(row).map(|Row(account, annex, later_versions)| Self {
+            later_versions,
+            ..account.with(annex)
+        })
     }
 
     /// The row that has its marks beside the messages, if it has any. The times of their joins follow them.

@@ -15,7 +15,8 @@ use crate::crypto::{self, Rng, Secret};
 use crate::inbox::MAX_ANSWERED;
 use crate::record::{decode, is_name};
 use crate::{
-    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RecordId, RoomId, Stay,
+    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RecordId,
+    RoomId, Stay,
 };
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
@@ -139,7 +140,8 @@ impl Account {
     pub(crate) fn apply(&mut self, Entry { version, fact }: Entry, copied: Stamp) -> bool {
         let has_names = matches!(&fact, Fact::Name(_, former) if self.former_names.merge(former));
         let subject = fact.subject();
-        let versions = if subject.is_later() { &mut self.later_versions } else { &mut self.versions };
+        let versions =
+            if subject.is_later() { &mut self.later_versions } else { &mut self.versions };
         let known = versions.entry(subject).or_default();
         if version <= known.number {
             known.copied =
@@ -266,7 +268,11 @@ impl Account {
     }
 
     fn version(&self, subject: Subject) -> Version {
-        self.versions.get(&subject).or(self.later_versions.get(&subject)).copied().unwrap_or_default()
+        self.versions
+            .get(&subject)
+            .or(self.later_versions.get(&subject))
+            .copied()
+            .unwrap_or_default()
     }
 
     fn backup_key(&self) -> Secret {

@@ -5,6 +5,9 @@ use crate::label::MAX_CHANNEL_NAME;
 use crate::text::MAX_MENTIONS;
 use crate::{AccountId, MAX_DESCRIPTION, MAX_KEYS, MAX_MEMBERS, MAX_NAME, MAX_ROOMS, MAX_TEXT};
 
+pub const UNSAVED: &str =
+    "that holds on this node, but the network lacks it so far; the node goes on sending it";
+
 /// `E` is the node's own reason for a publish or a read that failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error<E> {
@@ -105,7 +108,7 @@ pub enum Error<E> {
     #[error("that could not be confirmed, and may have taken effect; retry")]
     Unconfirmed,
     /// With the reason, if a publish has failed.
-    #[error("that holds on this node, but the network lacks it so far; the node goes on sending it")]
+    #[error("{UNSAVED}")]
     Unsaved(Option<E>),
     /// If it was a publish that failed, it may have taken effect.
     #[error("{0}")]

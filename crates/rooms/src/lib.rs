@@ -46,7 +46,7 @@ pub use driver::{
     Action, Blocked, Done, Driver, Entered, Extent, FRESH, Founding, Order, Output, Page, Request,
     Rules, Saved, SendKey, Standing, Subject, Ticket, WATCH,
 };
-pub use error::Error;
+pub use error::{Error, UNSAVED};
 pub use former_names::FormerNames;
 pub use ids::{AccountId, KeyId, RecordId, RoomId};
 pub use inbox::Invited;

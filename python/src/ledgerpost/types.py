@@ -137,6 +137,8 @@ class Me(Struct):
     is_admin: bool
     catching_up: bool
     cursor: int
+    #: While the account is in no room, any earlier ones that an import elsewhere has ended here.
+    moved: list[str] = []
 
 
 class File(Struct):
@@ -263,7 +265,7 @@ class Members(Struct):
 class SignUpLink(Struct):
     code: str
     expires_at: datetime
-    #: To put after `http://NODE/`. A node of 0.4.0 gives none.
+    #: To put after `http://NODE/`.
     link: str | None = None
 
 

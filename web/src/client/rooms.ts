@@ -26,7 +26,7 @@ export interface Room extends Unread {
   description: string;
   open: boolean;
   peer: string | null;
-  /** They have not accepted, or have left, and so get no message. A node of 0.4.0 does not say. */
+  /** They have not accepted, or have left, and so get no message. */
   peer_absent?: boolean;
   /** `null` for one who has been removed. */
   role: Role | null;
@@ -36,7 +36,6 @@ export interface Room extends Unread {
   /** Why the network brings nothing new for now. */
   held_up: string | null;
   notify: Level;
-  /** A node of 0.4.0 has none, and gives none of the fields that go with them. */
   community?: Community | null;
 }
 
@@ -182,6 +181,8 @@ export interface Me {
   device: Device | null;
   is_admin: boolean;
   catching_up: boolean;
+  /** While the account is in no room, any earlier ones that an import elsewhere has ended here. */
+  moved?: string[];
   cursor: number;
 }
 
@@ -330,28 +331,20 @@ export class Rooms {
   /** What is new after a cursor: at once, and then whenever there is news. After a failure, follow again from the last. */
   async *follow(after: number): AsyncGenerator<Updates, never> {
     const [{ link, failover }, request] = [this, () => ({ type: "updates", after })];
-    let [node, isPushed] = ["", false];
+    let node = "";
     const answers = await link.ask(() => ({
       ...failover.adapt(request(), (node = link.identity.node), {}),
       type: "follow",
     }));
     try {
-      for (; ; isPushed = true) {
+      for (;;) {
         const updates = await answers.next<Updates>();
         failover.note(request(), node, updates);
         after = updates.cursor;
         yield updates;
       }
-    } catch (error) {
-      if (isPushed || !hasCode(error, "invalid")) throw error;
     } finally {
       answers.end();
-    }
-    // A node of 0.4.0 pushes nothing.
-    for (let wait = false; ; wait = true) {
-      const updates: Updates = await this.call("updates", { after, wait });
-      after = updates.cursor;
-      yield updates;
     }
   }
 

@@ -23,6 +23,8 @@ export const emblem = (room: Room) =>
 
 export const unreadText = (unread: number) => count(unread) + (unread === MAX_UNREAD ? "+" : "");
 
+const MOVED =
+  "Your account has moved: its export was imported on another node. If not by you, it is stolen.";
 /** So many communities all show their channels at first. Of more, only the open one does. */
 const MOST_EXPANDED = 3;
 /** What the user has chosen instead, by room. */
@@ -129,6 +131,7 @@ export function roomList(account: Account, opened: () => void): Child {
   return [
     rooms.length > 0 && tool("search", "Search", showSearch),
     tool("plus", "Add a room", showAddRoom),
+    !!me.moved?.length && h("li", { class: "warn", "data-key": "moved" }, MOVED),
     section("Invitations", invitations),
     rooms.filter((it) => communities.includes(it)).map(communityEntries),
     section(

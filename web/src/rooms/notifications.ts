@@ -29,8 +29,16 @@ export function levelField(
   let saved: string = (choice.value = (channel ?? room).notify);
   const save = async () => {
     const level = choice.value as Level;
-    await call("notify", { room: room.id, channel: channel?.id, level });
-    saved = level;
+    try {
+      await call("notify", { room: room.id, channel: channel?.id, level });
+      saved = level;
+    } catch (error) {
+      // A level that the network lacks so far holds on the node all the same.
+      const now = (await call("me", {})).rooms.find(({ id }) => id === room.id);
+      const own = channel ? now?.community?.channels.find(({ id }) => id === channel.id) : now;
+      saved = own?.notify ?? saved;
+      throw error;
+    }
   };
   choice.onchange = () => dialog.run(save).then(() => (choice.value = saved));
   return field(channel ? `In #${channel.name}, notify me of` : "Notify me of", choice);

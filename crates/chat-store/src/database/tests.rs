@@ -238,7 +238,8 @@ fn a_scrub_leaves_no_byte_of_a_deleted_row_in_the_file_or_beside_it() {
     let (folder, path) = folder();
     let secret = b"a key that has moved";
     let holders = || {
-        let files = folder.path().read_dir().unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+        let files =
+            folder.path().read_dir().unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
         files.filter(|it| it.windows(secret.len()).any(|it| it == secret)).count()
     };
     // As an earlier release leaves it.

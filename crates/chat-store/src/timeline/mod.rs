@@ -32,10 +32,9 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use base::{Instant, MessageId, NodeId, Stamp};
+use base::{MessageId, NodeId, Stamp};
 use clock::Clock;
 use rooms::record::Signed;
 use rooms::{Account, Message, Number, Position, RecordId, RoomId};
@@ -162,9 +161,6 @@ const AWAITED: Number = Number(i64::MAX as u64);
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
 /// so it gives out none again that a power cut took, whatever the clock says.
 const UNSYNCED: u64 = 250_000;
-/// The syncs of read marks take one part in so many of the time, however slow the disk.
-const SYNC_SHARES: u32 = 5;
-const LONGEST_SYNC_PAUSE: Duration = Duration::from_millis(100);
 const COLUMNS: &str =
     "rowid, origin, sent_at, shown, number, position, late, record, published, id";
 
@@ -192,8 +188,6 @@ pub struct Timeline {
     pub must_sync: bool,
     /// It has such a thing that can wait for company: a read mark, whose answer waits too.
     pub owes_sync: bool,
-    /// That is synced no earlier.
-    pub next_sync: Instant,
     /// This start has made the file.
     pub is_new: bool,
     /// The number at this start.
@@ -360,7 +354,6 @@ impl Timeline {
             synced: Number::ZERO,
             must_sync: false,
             owes_sync: false,
-            next_sync: Instant::default(),
             is_new: false,
             first: Number::ZERO,
             born: Number::ZERO,
@@ -447,12 +440,9 @@ impl Timeline {
             self.database.write("REPLACE INTO runs VALUES (?, ?)", run)?;
         }
         self.database.commit()?;
-        let is_due = self.owes_sync && self.next_sync <= self.clock.instant();
-        if std::mem::take(&mut self.must_sync) || is_due || self.number > self.synced + UNSYNCED {
-            let start = self.clock.instant();
+        if std::mem::take(&mut self.must_sync) || self.number > self.synced + UNSYNCED {
             self.database.sync()?;
             (self.synced, self.owes_sync) = (self.number, false);
-            self.next_sync = start + LONGEST_SYNC_PAUSE.min(self.clock.since(start) * SYNC_SHARES);
         }
         self.truncate_log()
     }

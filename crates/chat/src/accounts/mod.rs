@@ -50,6 +50,8 @@ pub struct Accounts {
     with_news: Vec<AccountId>,
     /// Their bells ring after the commit.
     seated: Vec<AccountId>,
+    /// By the keys of their users: the accounts that have moved to other nodes.
+    moved: HashMap<String, Vec<AccountId>>,
     may_need_scrub: bool,
     next_scrub: base::Instant,
 }
@@ -77,6 +79,7 @@ impl Accounts {
             merges,
             with_news,
             seated,
+            moved: HashMap::new(),
             may_need_scrub: true,
             next_scrub: base::Instant::default(),
         };

@@ -66,7 +66,9 @@ impl Accounts {
 
     /// Removes all that `accounts.db` has of the accounts that the log calls moved. It may be an old copy.
     pub(super) fn erase_moved(&mut self, driver: &mut Driver) -> Result<()> {
+        self.moved.clear();
         for (id, name, key) in self.host.users().moved_accounts() {
+            self.moved.entry(key.clone()).or_default().push(id);
             if self.of_user(&key) == Some(id) {
                 tracing::info!(user = name, "their account has moved to another node");
                 self.unseat(driver, id);
@@ -81,6 +83,11 @@ impl Accounts {
             }
         }
         Ok(())
+    }
+
+    /// The accounts that the user with this `key` has had here, until their exports were imported elsewhere.
+    pub fn moved_from(&self, key: &str) -> &[AccountId] {
+        self.moved.get(key).map_or(&[], Vec::as_slice)
     }
 
     fn note_erasure(&mut self) -> Result<()> {

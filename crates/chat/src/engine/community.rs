@@ -23,7 +23,9 @@ pub fn step(model: &Model, view: View, call: Call) -> Result<Step, Failure> {
             let founder = Secret(model.host.random());
             return Ok(Step::Ask(Request::Found(Founding { founder, about, channels })));
         }
-        Call::Reports { room } => return Ok(Step::Answer(json!(view.reports(view.find_room(&room)?)?))),
+        Call::Reports { room } => {
+            return Ok(Step::Answer(json!(view.reports(view.find_room(&room)?)?)));
+        }
         Call::AddChannel { room, name, announcements } => {
             (room, Order::AddChannel { name, announcements })
         }

@@ -112,7 +112,9 @@ impl Engine {
             }
             Ok(Step::Read(request)) => (request, Some(Read::Missing)),
             // It must not pass an earlier call of its account's.
-            Ok(Step::Ask(Request::In(room, _))) if self.model.driver.awaits_fresh_log(asker.account, room) => {
+            Ok(Step::Ask(Request::In(room, _)))
+                if self.model.driver.awaits_fresh_log(asker.account, room) =>
+            {
                 (Request::FreshenLog(room), Some(Read::Behind))
             }
             Ok(Step::Ask(request)) => {
@@ -130,7 +132,7 @@ impl Engine {
             }
             // It may confirm a mark that an earlier call has moved.
             Ok(Step::Answer(value)) if matches!(call, Call::MarkRead { .. }) => {
-                self.answers_to_marks.push((reply, Ok(value.into())));
+                self.answers_to_marks.push((asker.account, reply, value.into()));
                 return Ok(());
             }
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value.into())),
@@ -192,15 +194,22 @@ impl Engine {
     ) -> Option<(Request, Read)> {
         let unless_made = |request, read| (!reads.contains(&read)).then_some((request, read));
         // The account may have joined the room through a sibling just now.
-        let rooms = || unless_made(Request::RefreshBackup, Read::Rooms).filter(|_| self.model.notes.has_siblings());
+        let rooms = || {
+            unless_made(Request::RefreshBackup, Read::Rooms)
+                .filter(|_| self.model.notes.has_siblings())
+        };
         match failure {
             Failure::Behind(room) => Some((Request::FreshenLog(*room), Read::Behind)),
             Failure::Missing(request, _) => unless_made(Request::clone(request), Read::Missing),
-            Failure::Refused(it) if it.code == client::Code::NotFound && reads.is_empty() => rooms(),
+            Failure::Refused(it) if it.code == client::Code::NotFound && reads.is_empty() => {
+                rooms()
+            }
             Failure::Denied(_) => {
                 let room = self.view(asker).find_room(call.room()?).ok()?;
                 let is_out = self.model.driver.room(asker.account, room).is_err();
-                rooms().filter(|_| is_out).or_else(|| unless_made(Request::RefreshLog(room), Read::Denial))
+                rooms()
+                    .filter(|_| is_out)
+                    .or_else(|| unless_made(Request::RefreshLog(room), Read::Denial))
             }
             Failure::Refused(_) | Failure::Disk(_) => None,
         }
@@ -290,7 +299,8 @@ impl Engine {
         }
         let done = done.map_err(Failure::from);
         if let Err(denial @ Failure::Denied(_)) = &done
-            && let Some((request, read)) = self.read_against(denial, &pending.asker, &pending.call, &pending.reads)
+            && let Some((request, read)) =
+                self.read_against(denial, &pending.asker, &pending.call, &pending.reads)
         {
             self.request(request, Pending { room: None, awaits: Some(read), ..pending });
             return Ok(());
@@ -351,7 +361,9 @@ impl Engine {
     ) -> anyhow::Result<()> {
         let result = match result {
             Ok(value) => Ok(value),
-            Err(Failure::Refused(refusal) | Failure::Missing(_, refusal) | Failure::Denied(refusal)) => Err(refusal),
+            Err(
+                Failure::Refused(refusal) | Failure::Missing(_, refusal) | Failure::Denied(refusal),
+            ) => Err(refusal),
             Err(Failure::Behind(_)) => return self.answer(reply, Err(Error::Unread.into())),
             Err(Failure::Disk(error)) => return Err(error),
         };

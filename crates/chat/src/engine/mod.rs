@@ -59,6 +59,9 @@ const TICK: Duration = Duration::from_millis(500);
 const PACE_A_CALL: Duration = Duration::from_millis(1);
 const FEW_CALLS: u32 = 4;
 const SLOWEST_PACE: Duration = Duration::from_millis(10);
+/// The syncs of read marks take one part in so many of the time, unless the disk is very slow.
+const MARK_SHARES: u32 = 5;
+const LONGEST_MARK_PAUSE: Duration = Duration::from_millis(500);
 
 /// What outlasts an engine.
 #[derive(Clone)]
@@ -121,8 +124,9 @@ pub struct Engine {
     held: Vec<(BTreeSet<RoomId>, Held)>,
     /// They wait for the commit.
     answers: Vec<(Reply, Result<Json, Refusal>)>,
-    /// These also wait for the sync.
-    answers_to_marks: Vec<(Reply, Result<Json, Refusal>)>,
+    /// These wait for company, and then until both files have synced their accounts' marks.
+    answers_to_marks: Vec<(AccountId, Reply, Json)>,
+    next_marks: Instant,
     waiting: Waiting,
     /// They have news, and their subscriptions are woken after the commit.
     to_notify: BTreeSet<AccountId>,
@@ -153,6 +157,7 @@ impl Engine {
             held: Vec::new(),
             answers: Vec::new(),
             answers_to_marks: Vec::new(),
+            next_marks: Instant::default(),
             waiting: Waiting::default(),
             to_notify: BTreeSet::new(),
         })
@@ -173,7 +178,13 @@ impl Engine {
         self.drain()?;
         self.work_a_round()?;
         self.unread.follow_siblings(&mut self.model)?;
+        let start = self.model.clock().instant();
+        let has_marks = start >= self.next_marks && self.save_marks()?;
         self.commit()?;
+        if has_marks {
+            let pause = self.model.clock().since(start) * MARK_SHARES;
+            self.next_marks = start + LONGEST_MARK_PAUSE.min(pause);
+        }
         self.model.accounts.scrub()?;
         self.searches.start(&self.model, |room, time| {
             self.turns.has_work_from_before(&Party::Mail(Subject::Room(room)), time)
@@ -186,8 +197,7 @@ impl Engine {
         if self.has_work() || self.searches.has_ended() {
             return Instant::default();
         }
-        let sync =
-            (!self.answers_to_marks.is_empty()).then_some(self.model.messages.timeline.next_sync);
+        let sync = (!self.answers_to_marks.is_empty()).then_some(self.next_marks);
         let times = [self.notifier.next_time(), self.waiting.next_time(), sync];
         times.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
@@ -254,14 +264,25 @@ impl Engine {
         self.notifier.tick(&self.model)
     }
 
+    /// Has the next commit store the marks whose calls wait, and answer those. Returns whether there are any.
+    fn save_marks(&mut self) -> Result<bool> {
+        if self.answers_to_marks.is_empty() {
+            return Ok(false);
+        }
+        for (account, reply, answer) in std::mem::take(&mut self.answers_to_marks) {
+            self.model.driver.save_marks(account);
+            self.answers.push((reply, Ok(answer)));
+        }
+        let timeline = &mut self.model.messages.timeline;
+        timeline.must_sync |= timeline.owes_sync;
+        self.drain().map(|()| true)
+    }
+
     fn commit(&mut self) -> Result<()> {
         let model = &mut self.model;
         model.commit()?;
         model.uplink.release();
         self.faults.lock().failure = None;
-        if !model.messages.timeline.owes_sync {
-            self.answers.append(&mut self.answers_to_marks);
-        }
         self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));
         self.model.accounts.ring_bells();
         self.spread_news();

@@ -363,8 +363,8 @@ impl Engine {
             let problem = "you have another account, which is in rooms; import as a new user";
             return Err(invalid(problem).into());
         }
-        if is_new {
-            view.check_caught_up()?;
+        if is_new && let Err(refusal) = view.check_caught_up() {
+            return Err(Failure::Missing(Request::RefreshBackup.into(), refusal));
         }
         model.accounts.import(&mut model.driver, asker, account)?;
         if is_new {

@@ -149,15 +149,16 @@ impl Chat {
         let is_new = self.service.sign_up(code, user, token.clone()).await?;
         let user = self.service.authenticate(&token.0)?;
         // The use is spent, so they get their token even if their account keeps the user's name.
-        if is_new
-            && !is_reset
-            && let Err(refusal) =
-                self.run_errand(Some(user.clone()), Call::Rename { name }, None).await
-        {
+        let naming = if is_new { Call::Rename { name } } else { Call::BackUp {} };
+        let mut saved = Ok(());
+        if !is_reset && let Err(refusal) = self.run_errand(Some(user.clone()), naming, None).await {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
+            saved = if refusal.message.starts_with(rooms::UNSAVED) { Err(refusal) } else { Ok(()) };
         }
         // Only a client that numbers its tries can get the token later.
-        self.service.users.share().await.or_else(|it| attempt.map_or(Ok(()), |_| Err(it)))?;
+        saved
+            .and(self.service.users.share().await)
+            .or_else(|it| attempt.map_or(Ok(()), |_| Err(it)))?;
         Ok(json!({ "user": user.name, "token": token }))
     }
 

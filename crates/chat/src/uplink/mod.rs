@@ -185,7 +185,9 @@ impl Uplink {
         let now = self.host.clock().now();
         let mut verdicts = payers.iter().map(|payer| check(payer, kind, place, now.wall));
         match verdicts.clone().find(Result::is_ok).or_else(|| verdicts.next()) {
-            Some(Err(refusal)) if !self.reserves.draw(ticket, payers, kind, bytes, now.instant) => Err(refusal),
+            Some(Err(refusal)) if !self.reserves.draw(ticket, payers, kind, bytes, now.instant) => {
+                Err(refusal)
+            }
             _ => Ok(()),
         }
     }
@@ -402,7 +404,12 @@ pub fn network(node: NodeId, membership: mesh::Membership) -> Network {
     Network { node, charter, credential, directory, retention: mesh::RETENTION }
 }
 
-fn check(User { usage, .. }: &User, kind: Kind, place: RingPosition, now: Stamp) -> Result<(), Refusal> {
+fn check(
+    User { usage, .. }: &User,
+    kind: Kind,
+    place: RingPosition,
+    now: Stamp,
+) -> Result<(), Refusal> {
     usage.check(kind).and_then(|()| usage.check_at(now, kind, place))
 }
 

@@ -20,9 +20,20 @@ pub struct Reserves(HashMap<String, [Bucket; 2]>);
 
 impl Reserves {
     /// Takes `bytes` from its payer's reserve, if `ticket` is of a backup and anything is left.
-    pub fn draw(&mut self, ticket: Ticket, payers: &[Arc<User>], kind: Kind, bytes: usize, now: Instant) -> bool {
+    pub fn draw(
+        &mut self,
+        ticket: Ticket,
+        payers: &[Arc<User>],
+        kind: Kind,
+        bytes: usize,
+        now: Instant,
+    ) -> bool {
         payers.first().filter(|_| ticket.is_of_backup()).is_some_and(|payer| {
-            self.0.entry(payer.key.clone()).or_default()[kind as usize].overdraw(now, RATE, bytes as f64)
+            self.0.entry(payer.key.clone()).or_default()[kind as usize].overdraw(
+                now,
+                RATE,
+                bytes as f64,
+            )
         })
     }
 }

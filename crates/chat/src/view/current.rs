@@ -23,7 +23,8 @@ impl<'a> View<'a> {
     /// The room with every change from over [`rooms::FRESH`] ago. If the node may lack one, the call waits for a
     /// read and begins again. Only a public room has channels and rules, so no other is waited for.
     pub fn current(self, room: RoomId) -> Result<Current<'a>, Failure> {
-        let is_public = self.account().rooms.get(&room).is_some_and(|it| it.address.kind.is_public());
+        let is_public =
+            self.account().rooms.get(&room).is_some_and(|it| it.address.kind.is_public());
         if is_public && !self.driver.has_fresh_log(room) {
             return Err(Failure::Behind(room));
         }
@@ -95,6 +96,7 @@ impl<'a> Current<'a> {
 
 /// An id never passes to another channel, so records of any age will do.
 pub(super) fn channel_by_id(room: &Room, name: &str) -> Option<ChannelId> {
-    let exists = |id: &ChannelId| room.community().map_or(id.is_general(), |it| it.channel(*id).is_some());
+    let exists =
+        |id: &ChannelId| room.community().map_or(id.is_general(), |it| it.channel(*id).is_some());
     name.parse().ok().filter(exists)
 }

@@ -43,6 +43,10 @@ impl View<'_> {
             device: device.map(Into::into),
             is_admin: self.asker.user.is_admin,
             catching_up: account.is_catching_up,
+            moved: match sees_all && account.rooms.is_empty() {
+                true => self.accounts.moved_from(&self.asker.user.key).into(),
+                false => Vec::new(),
+            },
             cursor: self.timeline.number(),
             resume: self.resume(),
         })

@@ -305,7 +305,11 @@ impl Rooms {
     fn follow_renames(&mut self, seats: &[Seat], out: &mut Output) {
         let mut moved = Vec::new();
         for new in seats {
-            if self.seats.get(&new.place()).is_some_and(|it| it.part != new.part && it.name != new.name) {
+            if self
+                .seats
+                .get(&new.place())
+                .is_some_and(|it| it.part != new.part && it.name != new.name)
+            {
                 let old = self.seats.remove(&new.place()).expect("it is there");
                 out.relay("PART", &[&old.name, &format!("The channel is now {}", new.name)]);
                 moved.push((old, new));

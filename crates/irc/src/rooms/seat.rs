@@ -267,7 +267,8 @@ impl Seat {
     /// Joins under a new name, with the people whom the client knew under the last.
     pub fn rejoin(&mut self, name: String, out: &mut Output) {
         self.name = name;
-        let listing = self.people.take().map(|people| Listing { people, left_out: 0, count: self.count });
+        let listing =
+            self.people.take().map(|people| Listing { people, left_out: 0, count: self.count });
         self.join(listing, out);
     }
 

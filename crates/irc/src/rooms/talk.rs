@@ -82,7 +82,10 @@ impl Task {
             failovers: None,
             reply_to: None,
             // The client means the name, which may have passed to another channel that it has yet to hear of.
-            channel: self.part.clone().or((!self.channel.is_general()).then(|| self.channel.to_string())),
+            channel: self
+                .part
+                .clone()
+                .or((!self.channel.is_general()).then(|| self.channel.to_string())),
             thread: None,
             via: None,
         };

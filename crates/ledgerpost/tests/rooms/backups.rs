@@ -159,3 +159,36 @@ async fn no_file_keeps_the_key_of_an_account_that_has_moved_and_no_restore_bring
     moved.say(&room, "moved").await;
     ada.sees(&room, &["moved"]).await;
 }
+
+#[tokio::test]
+async fn a_restore_loses_no_setting_that_was_acknowledged_just_before_the_node_died() {
+    let (mut cluster, dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let (backup, home) = (dir.path().join("backup"), bob.node.config.parent().unwrap());
+    let mut command = std::process::Command::new(BINARY);
+    assert!(
+        command
+            .arg("backup")
+            .arg(&backup)
+            .arg("--config")
+            .arg(&bob.node.config)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let who = ada.id().await;
+    for (name, fields, place, expected) in [
+        ("rename", json!({ "name": "Robert" }), "/name", "Robert"),
+        ("ignore", json!({ "who": who }), "/ignored/0", &who),
+        ("notify", json!({ "room": room, "level": "none" }), "/rooms/0/notify", "none"),
+    ] {
+        bob.call(name, fields).await;
+        cluster.wipe(RELAYS[1]).unwrap();
+        for name in ["users.db", "accounts.db"] {
+            fs::copy(backup.join(name), home.join(name)).unwrap();
+        }
+        cluster.restart(RELAYS[1]).unwrap();
+        eventually(false, async || bob.me().await["catching_up"] == true).await;
+        assert_eq!(bob.me().await.pointer(place), Some(&json!(expected)), "{name}");
+    }
+}

@@ -274,7 +274,7 @@ async fn an_account_moves_back_with_what_its_other_node_could_not_publish() {
     away.say(&room, "moved").await;
     cluster.manifest().partition(&[RELAYS[1]]).unwrap();
     eventually(true, async || away.me().await["rooms"][0]["held_up"].is_string()).await;
-    away.call("rename", json!({ "name": "Countess" })).await;
+    away.set_alone("rename", json!({ "name": "Countess" })).await;
     assert_eq!(ada.call("import", away.call("export", json!({})).await).await, json!({}));
     assert_eq!(ada.me().await["name"], "Countess");
 }

@@ -369,7 +369,7 @@ async fn one_who_logs_in_while_a_lost_timeline_is_read_again_is_not_sent_what_th
     bob.call("mark_read", json!({ "room": room })).await;
     // An import saves the mark at once.
     let moved = Person::new(&ada.node, "bob").await;
-    moved.call("import", bob.call("export", json!({})).await).await;
+    moved.import_copy(bob.call("export", json!({})).await).await;
     cluster.kill(RELAYS[0]);
     std::fs::remove_file(ada.node.data.join("rooms.db")).unwrap();
     cluster.manifest().partition(&[RELAYS[0]]).unwrap();
@@ -417,7 +417,8 @@ async fn one_who_logs_in_while_a_room_is_first_read_is_told_of_its_history_and_n
     let client = client::Client::connect(moved.endpoint()).await.unwrap();
     let probe = async || timeout(Duration::from_secs(2), client.publish("probe", "x")).await;
     while matches!(probe().await, Ok(Ok(_))) {}
-    moved.import_copy(ada.call("export", json!({})).await).await;
+    let export = ada.call("export", json!({})).await["account"].take();
+    moved.set_alone("import", json!({ "account": export, "keep": true })).await;
     let mut irc = Irc::log_in(&moved, "sasl").await;
     let channel = irc.after(" JOIN ").await;
     ada.say(&room, "new").await;

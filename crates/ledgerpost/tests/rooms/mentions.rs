@@ -78,7 +78,7 @@ async fn a_nick_counts_from_the_import_though_the_backup_is_read_later() {
     eventually(false, async || cy.me().await["catching_up"] == true).await;
     cluster.manifest().partition(&[RELAYS[0]]).unwrap();
     eventually(true, async || ada.me().await["rooms"][0]["held_up"].is_string()).await;
-    cy.call("import", bob.call("export", json!({})).await).await;
+    cy.set_alone("import", bob.call("export", json!({})).await).await;
     dee.say(&room, "@cy now").await;
     cluster.manifest().heal().unwrap();
     eventually(false, async || cy.me().await["catching_up"] == true).await;

@@ -418,15 +418,19 @@ async fn a_muted_room_stays_muted_on_the_node_that_imports_the_account() {
 async fn a_subscription_just_after_an_import_hears_of_no_earlier_invitation() {
     let (cluster, _dir) = network(&[LOOPBACK, "impairment.rtt=100ms"]).await;
     let (ada, bob, _) = pair(&cluster, "public").await;
-    let export = bob.call("export", json!({})).await;
+    let (id, export) = (bob.id().await, bob.call("export", json!({})).await);
     let invite = async |name: &str| {
         let room = ada.call("create", json!({ "name": name })).await["room"].take();
-        ada.call("invite", json!({ "room": room, "who": bob.id().await })).await;
+        ada.call("invite", json!({ "room": room, "who": id })).await;
     };
     invite("Earlier").await;
     let moved = Person::new(&cluster.nodes()[0], "bob").await;
-    moved.call("import", export).await;
-    let mut hook = Receiver::webhook(&moved).await;
+    // It comes as soon as the import holds, which is before the node has read anything for the account.
+    let subscribe = async {
+        while moved.id().await != id {}
+        Receiver::webhook(&moved).await
+    };
+    let mut hook = tokio::join!(moved.call("import", export), subscribe).1;
     invite("Later").await;
     assert_eq!(hook.next().await.data.room_name, "Later");
 }

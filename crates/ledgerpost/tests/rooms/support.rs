@@ -106,6 +106,15 @@ impl Person {
         code(self.try_to(name, fields).await)
     }
 
+    /// Makes a setting while the node is cut off, so that it holds only there.
+    pub async fn set_alone(&self, name: &str, fields: Value) {
+        let refusal = self.try_once(name, fields).await.unwrap_err();
+        assert!(
+            refusal.may_have_stored() && refusal.to_string().contains("holds on this node"),
+            "{refusal}"
+        );
+    }
+
     pub async fn me(&self) -> Value {
         self.call("me", json!({})).await
     }

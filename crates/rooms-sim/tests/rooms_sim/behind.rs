@@ -49,7 +49,9 @@ fn after_rename(name: &str, fields: Value, check: impl AsyncFn(&Garden, Value)) 
             let Garden { ada, bob, .. } = &garden;
             set_role(&garden, &bob.id().await, "moderator").await;
             let changes = async {
-                garden.call(ada, "set_channel", json!({ "channel": "news", "name": "archive" })).await;
+                garden
+                    .call(ada, "set_channel", json!({ "channel": "news", "name": "archive" }))
+                    .await;
                 garden.call(ada, "add_channel", json!({ "name": "news" })).await;
             };
             miss(&town, bob.node, absence, changes).await;
@@ -122,10 +124,12 @@ fn a_closed_channel_takes_no_edit_and_no_new_reaction() {
         Town::run(network(), async |town| {
             let garden = Garden::new(&town).await;
             let Garden { ada, bob, .. } = &garden;
-            let [hers, his] = [garden.say(ada, "news", "a").await, garden.say(bob, "news", "b").await];
+            let [hers, his] =
+                [garden.say(ada, "news", "a").await, garden.say(bob, "news", "b").await];
             let reaction = json!({ "message": hers, "emoji": "👍" });
             garden.call(bob, "react", reaction.clone()).await;
-            let close = garden.call(ada, "set_channel", json!({ "channel": "news", "closed": true }));
+            let close =
+                garden.call(ada, "set_channel", json!({ "channel": "news", "closed": true }));
             miss(&town, bob.node, absence, close).await;
             for (who, name, fields) in [
                 (bob, "edit", json!({ "message": his, "text": "the last word" })),

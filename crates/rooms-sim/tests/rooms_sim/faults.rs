@@ -184,3 +184,22 @@ fn a_node_whose_accounts_are_lost_or_old_keeps_their_rooms_positions_and_marks()
         });
     }
 }
+
+/// No node that runs has the ban, and nothing tells its absence from a room in which nobody was ever banned.
+#[test]
+#[should_panic(expected = "the ban has lapsed")]
+fn a_ban_holds_while_all_nodes_that_have_it_are_off() {
+    Town::run(Settings { retention: SHORT_RETENTION, ..network() }, async |town| {
+        let (ada, bob, room) = town.pair("public").await;
+        let (link, eve) =
+            (ada.call("link", json!({ "room": room })).await, Person::new(&town, Node(0), "eve"));
+        town.stop(bob.node);
+        ada.call("ban", json!({ "room": room, "who": [eve.id().await] })).await;
+        town.stop(ada.node);
+        town.sleep(4 * SHORT_RETENTION).await;
+        town.start(bob.node);
+        bob.say(&room, "back").await;
+        town.sleep(SHORT_RETENTION / 2).await;
+        assert_eq!(eve.refusal("join", link).await, Some(Code::Forbidden), "the ban has lapsed");
+    });
+}

@@ -6,6 +6,7 @@ mod cursors;
 mod failing_reads;
 mod faults;
 mod moves;
+mod settings;
 mod trials;
 
 use sim::{Node, Settings};

@@ -34,9 +34,11 @@ fn an_account_leaves_each_node_that_it_moves_from_and_can_come_back() {
         away.call("import", export(&home).await).await;
         assert_eq!(holders(&town, &id, [&home, &away]).await, [false, true]);
         assert_eq!(home.refusal("messages", json!({ "room": room })).await, Some(Code::NotFound));
+        assert_eq!(home.me().await["moved"], json!([id]));
         away.say(&room, "away").await;
         home.call("import", export(&away).await).await;
         assert_eq!(holders(&town, &id, [&home, &away]).await, [true, false]);
+        assert_eq!(home.me().await["moved"], json!(null));
         town.restart(home.node);
         home.say(&room, "home").await;
         ada.sees(&room, &["away", "home"]).await;
@@ -108,7 +110,7 @@ fn some_node_has_the_account_however_two_moves_cross_and_wherever_a_node_dies() 
     }
 }
 
-/// Nodes of 0.4.0 would go on obeying the old key, so there is no call that replaces it.
+/// There is no call that replaces a key.
 #[test]
 #[should_panic(expected = "the thief is still her")]
 fn a_thief_is_shut_out_once_the_owner_has_moved() {

@@ -216,6 +216,13 @@ impl<E: Clone> Driver<E> {
         self.next_save = self.next_save.min(self.cx.now.instant);
     }
 
+    /// Saves the account now, if its row lacks a mark.
+    pub fn save_marks(&mut self, id: AccountId) {
+        if self.marked.remove(&id) | self.saving.remove(&id) {
+            self.save_account(id);
+        }
+    }
+
     /// Returns whether the mark was taken.
     pub fn mark_read(&mut self, id: AccountId, room: RoomId, mark: Mark) -> bool {
         let Some(account) = self.accounts.get_mut(&id) else { return false };
@@ -306,7 +313,8 @@ impl<E: Clone> Driver<E> {
         account.inbox.get(&invitation).filter(|_| !is_accepted).ok_or(Error::NoInvitation)?;
         let open = Vec::from_iter(account.invitations(&self.cx.network).map(|it| it.0));
         if let Some(Signed { author, body, .. }) = open.iter().find(|it| it.id == invitation) {
-            let alike = open.iter().filter(|it| it.author == *author && it.body.address == body.address);
+            let alike =
+                open.iter().filter(|it| it.author == *author && it.body.address == body.address);
             alike.for_each(|it| self.change(id, Fact::Declined(it.id)));
         }
         self.announce_change(id);

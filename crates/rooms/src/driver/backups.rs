@@ -48,7 +48,15 @@ struct Waiter {
 impl<E: Clone> Backup<E> {
     pub fn new(cx: &Cx<E>, account: &Account) -> Self {
         let feed = Feed::new(Source::Backup(account.id()), account.backup(&cx.network));
-        Self { feed, retention: None, publishing: None, pause: FIRST_PAUSE, waiting: Vec::new(), is_fading: false, next_upkeep: Instant(0) }
+        Self {
+            feed,
+            retention: None,
+            publishing: None,
+            pause: FIRST_PAUSE,
+            waiting: Vec::new(),
+            is_fading: false,
+            next_upkeep: Instant(0),
+        }
     }
 
     pub fn set_retention(&mut self, retention: Duration) {
@@ -60,7 +68,10 @@ impl<E: Clone> Backup<E> {
     /// Whether all that the time may bring can wait for minutes.
     pub fn is_at_rest(&self, cx: &Cx<E>) -> bool {
         let retention = self.retention.unwrap_or(cx.network.retention).min(cx.network.retention);
-        self.feed.is_at_rest() && !self.is_fading && self.waiting.is_empty() && retention >= LONGEST_UNREAD
+        self.feed.is_at_rest()
+            && !self.is_fading
+            && self.waiting.is_empty()
+            && retention >= LONGEST_UNREAD
     }
 
     pub fn drive(&mut self, cx: &mut Cx<E>, account: &mut Account) {
@@ -101,7 +112,12 @@ impl<E: Clone> Backup<E> {
         self.answer(cx, |_| true, Err(Error::NoAccount));
     }
 
-    fn answer(&mut self, cx: &mut Cx<E>, is_meant: impl Fn(&Waiter) -> bool, answer: Result<Done, Error<E>>) {
+    fn answer(
+        &mut self,
+        cx: &mut Cx<E>,
+        is_meant: impl Fn(&Waiter) -> bool,
+        answer: Result<Done, Error<E>>,
+    ) {
         let meant = self.waiting.extract_if(.., |it| is_meant(it));
         cx.outputs.extend(meant.map(|it| Output::Answer(it.call, answer.clone())));
     }
@@ -215,7 +231,9 @@ impl<E: Clone> Driver<E> {
         sent_at: Result<Stamp, E>,
     ) {
         let Some(backup) = self.backups.get_mut(&id) else { return };
-        let Some(Publishing { entries, is_whole, .. }) = backup.publishing.take_if(|it| it.ticket == ticket) else {
+        let Some(Publishing { entries, is_whole, .. }) =
+            backup.publishing.take_if(|it| it.ticket == ticket)
+        else {
             return;
         };
         let is_earlier = |it: &Waiter| it.number < ticket.number;

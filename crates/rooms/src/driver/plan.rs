@@ -74,7 +74,12 @@ impl<'a, E> Draft<'a, E> {
             {
                 return Ok(Next::Confirm(basis.clone(), done.clone()));
             }
-            (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) | Task::Look | Task::ReadLog(_), _) => {}
+            (
+                Task::Act(Action::Typing | Action::CatchUp | Action::Refresh)
+                | Task::Look
+                | Task::ReadLog(_),
+                _,
+            ) => {}
             (Task::Confirm(basis, _), _) => self.confirm(basis),
             _ => self.confirm(basis),
         }

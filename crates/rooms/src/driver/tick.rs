@@ -8,7 +8,8 @@ use super::{Driver, TICK};
 use crate::AccountId;
 use crate::community::MAX_SLOW_MODE;
 
-/// Read marks are saved at once among the rows that may be lost, and this often with their accounts.
+/// Read marks are saved at once among the rows that may be lost. Those that no call waits for are saved this often
+/// with their accounts.
 const SAVE_MARKS: Duration = Duration::from_secs(60);
 const SAVES_A_TICK: usize = 256;
 /// If the wall's clock has moved further between two ticks, anything may have become due.

@@ -94,6 +94,13 @@ impl Key {
         seed
     }
 
+    /// The seed of a user's next account, once that with the `old` key has moved and ended this `stay`. The old key
+    /// is then erased, so neither the secret nor an export gives the next by itself.
+    pub fn next_account_seed(&self, old: Id, stay: rooms::Stay) -> [u8; 32] {
+        let key = self.secret.derive("ledgerpost users' next account");
+        blake3::keyed_hash(&key, &[old.0, stay.0].concat()).into()
+    }
+
     pub fn seal(&self, content: &Content) -> Vec<u8> {
         self.secret.seal(codec::encode(content))
     }

@@ -66,6 +66,13 @@ impl Users {
         charge(user, 0, || self.add(state, &[record(user, key, rank.saturating_add(1))]))
     }
 
+    /// Whether the network has yet to store the key of an account of theirs.
+    pub fn owes_account(&self, owner: &User) -> bool {
+        let replica = &self.state.lock().replica;
+        let mut owed = replica.owed().iter().filter_map(|place| replica.log.record(*place));
+        owed.any(|it| matches!(it, Record::Account { user, .. } if user == owner.id))
+    }
+
     /// That of the account which the user is served.
     pub fn stay(&self, user: &User) -> Option<Stay> {
         self.state.lock().replica.log.account(user.id).map(|it| it.stay(user.id))
@@ -78,7 +85,12 @@ impl Users {
         let needs_seed =
             |user| log.is_shared() || log.setting(Subject::AccountSeed, user).is_some();
         let seeds = Vec::from_iter(moves.iter().filter_map(|it| match *it {
-            Record::Moved { user, .. } if needs_seed(user) => Some(new_seed(log, user)),
+            Record::Moved { user, stay, .. } if needs_seed(user) => {
+                // Each sibling does this by itself, and all must come to the same.
+                let old = log.accounts(user).find(|it| it.stay(user) == stay)?.key;
+                let seed = state.replica.keys[0].next_account_seed(old, stay);
+                Some(log.change(Subject::AccountSeed, user, seed.into(), clock::wall_clock()))
+            }
             _ => None,
         }));
         seeds.iter().chain(&moves).for_each(|record| state.replica.add(record));

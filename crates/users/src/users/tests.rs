@@ -160,6 +160,25 @@ fn siblings_keep_nothing_that_gives_the_key_of_an_account_that_has_moved() {
 }
 
 #[test]
+fn siblings_that_each_give_up_a_moved_account_make_the_same_next_one() {
+    let [home, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let users = open(home.path());
+    read_nothing(&users, Duration::ZERO);
+    users.enlist(Some("https://a.example".into())).unwrap();
+    let ada = add(&users, "ada");
+    let key = users.shared_key(&ada).unwrap();
+    users.add_account(&ada, &key).unwrap();
+    for file in [USERS_FILE, crate::USERS_KEY_FILE] {
+        fs::copy(home.path().join(file), other.path().join(file)).unwrap();
+    }
+    let [one, two] = [users, open(other.path())].map(|users| {
+        users.give_up_account(rooms::AccountId::of(&key));
+        users.shared_key(&ada).unwrap().seed()
+    });
+    assert!(one == two && one != key.seed());
+}
+
+#[test]
 fn a_revoked_device_stays_out_of_a_new_node_that_gets_only_the_database() {
     let [home, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let users = open(home.path());
