@@ -3,7 +3,7 @@
 The founder backs her invitation up, and later joins with a second store. She restores the backup without the notes beside it, and joins with
 a third. That succeeds and says nothing. The third store is never listed, and its health suggests giving up the second.
 
---control keeps the notes.
+A refusal that says why will do. --control keeps the notes.
 """
 
 import shutil
@@ -18,6 +18,11 @@ with OperatedNetwork() as net:
     backup = file.read_bytes()
     assume(net.add_store("second", "founder").ready(), "the second store is not ready")
     time.sleep(5)
+    file.write_bytes(backup)
+    if not CONTROL:
+        shutil.rmtree(f"{file}.uses", ignore_errors=True)
+    if not CONTROL and "the notes of its uses are missing" in net.cli("join", file, "--config=tried/node.toml").stderr:
+        finish(file.read_bytes() == backup and not (net.folder / "tried/credential.json").exists(), "it is refused")
     file.write_bytes(backup)
     if not CONTROL:
         shutil.rmtree(f"{file}.uses", ignore_errors=True)

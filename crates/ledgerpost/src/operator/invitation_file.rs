@@ -1,13 +1,14 @@
 //! An operator's one file: the invitation that it was sent, and whom it has invited since.
 //!
 //! Each use also leaves a note in a folder beside the file, which restoring a backup does not undo.
+//! A file that was used and has no such folder may be an old copy, whose next serials are taken.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base::OperatorId;
 use membership::{Chain, Directory, Invitation};
 use node::files::{read_json, write_json};
@@ -100,13 +101,40 @@ impl InvitationFile {
         directory
     }
 
+    /// What to tell the holder of a file that may not know of its later uses.
+    pub fn doubt(&self, path: &Path) -> Result<Option<String>> {
+        let is_used = self.invitation.admitted() > 0 || !self.invitees.is_empty();
+        let folder = Use::folder(path)?;
+        Ok((is_used && !durable::exists(&folder)?).then(|| {
+            format!(
+                "{} has been used, but the notes of its uses are missing, so it may be an old copy. Put the folder {folder} back, \
+                from where the invitation was last used. If you are sure that this is its latest copy, run `mkdir {folder}`",
+                path.display(),
+                folder = folder.display()
+            )
+        }))
+    }
+
     /// Saves what `change` does before its result can be used, so no serial is handed out twice.
-    pub fn update<T>(path: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    /// It refuses a file in [doubt](Self::doubt), unless the caller `has_other_count` of its uses.
+    pub fn update<T>(
+        path: &Path,
+        has_other_count: bool,
+        change: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let path =
             path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
         // The file is replaced at each save, so the lock is on its folder.
         let _lock = lock_folder(durable::folder_of(&path))?;
         let (mut file, owner) = (Self::read(&path)?, path.metadata()?);
+        match file.doubt(&path)? {
+            Some(doubt) if !has_other_count => bail!(doubt),
+            Some(_) => eprintln!(
+                "warning: {} has no notes of its uses, so this may give out serials again",
+                path.display()
+            ),
+            None => {}
+        }
         let earlier = file.invitees.clone();
         let result = change(&mut file)?;
         write_json(&path, &file)

@@ -45,6 +45,7 @@ fn name(text: &str) -> Result<String> {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { name, from, nodes, operators, bootstrap, config, out } = args;
+    let is_node_named = config.is_some();
     let node = match config {
         Some(path) => Some(Config::load(&path)?),
         // An invitation needs no node.
@@ -57,7 +58,7 @@ pub fn run(args: Args) -> Result<()> {
     // It is written before its serials are counted, and gets its name only after that. An empty file holds the name.
     let folder = tempfile::tempdir_in(durable::folder_of(&out)).with_context(unwritten)?;
     let draft = folder.path().join("draft");
-    let (left, placeholder) = InvitationFile::update(&from, |own| {
+    let (left, placeholder) = InvitationFile::update(&from, is_node_named, |own| {
         let directory = own.catch_up(node.as_ref());
         ensure!(!own.invitees.contains_key(&name), "you invited {name} before; choose a new name");
         let bootstrap = match &bootstrap[..] {

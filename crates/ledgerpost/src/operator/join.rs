@@ -101,7 +101,7 @@ pub fn run(args: Args) -> Result<()> {
     let write = || NodeFiles::write(&args.config, &config, &charter, &identity);
     let files = match &args.invitation {
         None => write()?,
-        Some(path) => InvitationFile::update(path, |file| {
+        Some(path) => InvitationFile::update(path, args.index.is_some(), |file| {
             let mut files = write()?;
             let credential = args.admit(&mut file.invitation, &identity.id())?;
             files.add_credential(&credential)?;

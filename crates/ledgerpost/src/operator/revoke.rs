@@ -24,7 +24,8 @@ pub async fn run(Args { name, from, target }: Args) -> Result<()> {
     own.catch_up(target.local_config().ok().as_ref());
     let Some(invitee) = own.invitees.get(&name) else {
         let names: Vec<_> = own.invitees.keys().collect();
-        bail!("{} has not invited {name:?}; its invitees are {names:?}", from.display());
+        let doubt = own.doubt(&from)?.map(|it| format!(". {it}")).unwrap_or_default();
+        bail!("{} has not invited {name:?}; its invitees are {names:?}{doubt}", from.display());
     };
     target.endpoint()?.revoke_invitation(&own.invitation.revoke(invitee)?).await?;
     Ok(say!(

@@ -196,3 +196,23 @@ fn an_invitation_that_cannot_be_written_uses_nothing_up() {
     network.refused(&invite, "cannot write");
     assert_eq!(network.read("founder.json"), before);
 }
+
+#[test]
+fn a_used_invitation_gives_out_no_serial_until_its_notes_are_back() {
+    let network = Network::found();
+    network.ok("invite ada --from founder.json");
+    let backup = network.read("founder.json");
+    network.ok("invite bob --from founder.json");
+    fs::write(network.path("founder.json"), backup).unwrap();
+    fs::rename(network.path("founder.json.uses"), network.path("away")).unwrap();
+    for command in
+        ["invite eve --from founder.json", "join founder.json", "revoke bob --from founder.json"]
+    {
+        network.refused(command, "Put the folder");
+    }
+    fs::rename(network.path("away"), network.path("founder.json.uses")).unwrap();
+    network.ok("invite eve --from founder.json");
+    let own: serde_json::Value = serde_json::from_str(&network.read("founder.json")).unwrap();
+    let serials = |name: &str| &own["invitees"][name]["links"][0]["grant"]["nodes"];
+    assert_eq!(serials("eve")["end"], serials("bob")["start"]);
+}
