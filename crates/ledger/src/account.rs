@@ -15,6 +15,8 @@ use crate::{AccountId, Admission, Checkpoint, Config, Debt, Leftover, Limited, P
 use crate::{Standing, Tally};
 
 const FORMAT: u8 = 1;
+/// That of an account with forks, which come before its state.
+const FORKED: u8 = 2;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
 /// thus stays in credit, and a quiet link needs no gift.
 const KEPT_DEBT: u64 = 16;
@@ -117,8 +119,12 @@ impl Account {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes =
-            codec::encode(&(FORMAT, self.admission, self.exchange.newest(), &self.state));
+        let forks = Vec::from_iter(self.exchange.forks(true));
+        let head = |format| (format, self.admission, self.exchange.newest());
+        let mut bytes = match forks.is_empty() {
+            true => codec::encode(&(head(FORMAT), &self.state)),
+            false => codec::encode(&(head(FORKED), forks, &self.state)),
+        };
         self.exchange.unanswered().inspect(|it| codec::encode_into(it, &mut bytes));
         bytes
     }
@@ -127,10 +133,10 @@ impl Account {
     pub fn decode(signer: &Signer, peer: NodeId, bytes: &[u8]) -> Self {
         let mut account = Self { on_disk: true, ..Self::new(signer.id, peer) };
         let head = codec::decode_prefix::<(u8, Admission, Option<Checkpoint>)>(bytes).ok();
-        let rest = head.filter(|it| it.0.0 == FORMAT).and_then(|it| decode_rest(it.1));
+        let rest = head.and_then(|it| decode_rest(it.0.0, it.1));
         account.damaged = rest.is_none();
-        let unanswered;
-        (account.state, unanswered) = rest.unwrap_or_default();
+        let (forks, unanswered);
+        (forks, account.state, unanswered) = rest.unwrap_or_default();
         account.state.book.on_close();
         let Some(((_, admission, checkpoint), _)) = head else { return account };
         let checkpoint =
@@ -138,6 +144,8 @@ impl Account {
         (account.admission, account.exchange) =
             (admission, Exchange::new(signer.id, peer, checkpoint));
         unanswered.into_iter().for_each(|it| account.exchange.restore(it));
+        let open = forks.into_iter().filter(|fork| !checkpoint.is_some_and(|it| it.covers(fork)));
+        open.for_each(|it| account.exchange.add_fork(it, true));
         if let Some(checkpoint) = checkpoint.filter(|_| account.damaged) {
             let (ours, theirs) = account.exchange.sides(&checkpoint);
             account.state.book.on_checkpoint(Instant::default(), ours, theirs);
@@ -238,9 +246,14 @@ impl Account {
 }
 
 /// What follows a record's checkpoint.
-fn decode_rest(bytes: &[u8]) -> Option<(State, Option<Unanswered>)> {
+fn decode_rest(format: u8, bytes: &[u8]) -> Option<(Vec<Checkpoint>, State, Option<Unanswered>)> {
+    let (forks, bytes) = match format {
+        FORMAT => (Vec::new(), bytes),
+        FORKED => codec::decode_prefix(bytes).ok()?,
+        _ => return None,
+    };
     match codec::decode_prefix(bytes).ok()? {
-        (state, []) => Some((state, None)),
-        (state, rest) => Some((state, Some(codec::decode(rest).ok()?))),
+        (state, []) => Some((forks, state, None)),
+        (state, rest) => Some((forks, state, Some(codec::decode(rest).ok()?))),
     }
 }

@@ -59,6 +59,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Whether no total of `other` is higher.
+    pub(crate) fn covers(&self, other: &Self) -> bool {
+        covers(&self.totals, &other.totals)
+    }
+
     /// Whether nodes `a` and `b`, given in either order, both signed this for `network`.
     pub fn verify(&self, network: NetworkId, a: NodeId, b: NodeId) -> bool {
         let bytes = signed_bytes(network, a, b, &self.totals);

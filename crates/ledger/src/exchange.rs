@@ -13,6 +13,9 @@
 //! One proposal is open at a time. If its link drops, the higher id may hold the only copy of a
 //! checkpoint, and lose its disk. So the lower id saves each proposal with its offer, and makes it again
 //! on the next link. The offer's MAC shows the higher id that those totals are its own word.
+//!
+//! Two ends that both forget a checkpoint go on to sign others, which need not cover it. If it then comes back, it is
+//! a *fork*. Each end shows its forks on the next link, and the two sign the highest of each total.
 
 use std::mem;
 use std::sync::Arc;
@@ -118,7 +121,9 @@ pub(crate) struct Exchange {
     /// The newest checkpoint on disk. No other is ever shown, so no crash takes one back.
     durable: Option<Box<Checkpoint>>,
     unsynced: Option<Box<Checkpoint>>,
-    /// The peer's totals in the checkpoint that it showed, which ours may not cover.
+    /// Those that `durable` does not cover, each with whether it is on disk.
+    forks: Vec<(Checkpoint, bool)>,
+    /// The peer's totals in the checkpoint that it showed and in the forks of either side, which ours may not cover.
     shown: Tally,
     phase: Phase,
     /// From its sending or arrival until a proposal has it.
@@ -133,8 +138,20 @@ impl Exchange {
     pub fn new(own: NodeId, peer: NodeId, durable: Option<Checkpoint>) -> Self {
         let (lower, shown, phase) = (own < peer, Tally::default(), Phase::Idle);
         let durable = durable.map(Box::new);
-        let (unsynced, offer, unanswered, wanted, cut_short) = Default::default();
-        Self { peer, lower, durable, unsynced, shown, phase, offer, unanswered, wanted, cut_short }
+        let (unsynced, forks, offer, unanswered, wanted, cut_short) = Default::default();
+        Self {
+            peer,
+            lower,
+            durable,
+            unsynced,
+            forks,
+            shown,
+            phase,
+            offer,
+            unanswered,
+            wanted,
+            cut_short,
+        }
     }
 
     /// What must be saved beside the [newest](Self::newest) checkpoint.
@@ -167,6 +184,26 @@ impl Exchange {
         self.unsynced.as_deref().copied().or(self.durable())
     }
 
+    /// The forks that are on disk, and if `unsynced`, the others too.
+    pub fn forks(&self, unsynced: bool) -> impl Iterator<Item = Checkpoint> {
+        self.forks.iter().filter(move |it| it.1 || unsynced).map(|it| it.0)
+    }
+
+    pub fn add_fork(&mut self, fork: Checkpoint, is_on_disk: bool) {
+        self.forks.push((fork, is_on_disk));
+    }
+
+    /// Whether one checkpoint on disk covers `other`, or if `unsynced`, one that is on its way there.
+    pub fn has(&self, other: &Checkpoint, unsynced: bool) -> bool {
+        let own = if unsynced { self.newest() } else { self.durable() };
+        own.into_iter().chain(self.forks(unsynced)).any(|it| it.covers(other))
+    }
+
+    /// Whether a checkpoint or a fork is on its way to disk.
+    pub fn has_unsynced(&self) -> bool {
+        self.unsynced.is_some() || self.forks.iter().any(|it| !it.1)
+    }
+
     pub fn may_be_behind(&self) -> bool {
         self.cut_short || self.unsynced.is_some() || matches!(self.phase, Phase::Proposed(_))
     }
@@ -187,8 +224,13 @@ impl Exchange {
     }
 
     /// Compares the valid checkpoint that the peer showed with ours. True if we adopt it.
-    pub fn on_open(&mut self, shown: Option<Checkpoint>) -> bool {
+    /// The next one must cover the `forks` too.
+    pub fn on_open(&mut self, shown: Option<Checkpoint>, forks: &[Checkpoint]) -> bool {
         (self.shown, self.cut_short) = (self.theirs(shown), false);
+        for fork in forks {
+            self.shown = self.shown.join(self.sides(fork).1);
+            self.want(Want::BothTotals);
+        }
         let totals = |checkpoint: Option<Checkpoint>| checkpoint.map(|it| it.totals);
         if totals(shown) == totals(self.newest()) {
             return false;
@@ -203,15 +245,21 @@ impl Exchange {
         newer.is_some()
     }
 
-    /// Takes a valid checkpoint as the newest, while there is no link.
-    pub fn adopt(&mut self, checkpoint: Checkpoint) {
-        self.unsynced = Some(Box::new(checkpoint));
+    /// Takes a valid checkpoint that we lack, while there is no link. True if it is the newest, and false if a fork.
+    pub fn adopt(&mut self, checkpoint: Checkpoint) -> bool {
+        let is_newest = self.newest().is_none_or(|it| checkpoint.covers(&it));
+        match is_newest {
+            true => self.unsynced = Some(Box::new(checkpoint)),
+            false => self.add_fork(checkpoint, false),
+        }
+        is_newest
     }
 
     /// Drops a checkpoint that is not yet on disk, too. Our next greeting may leave before it is,
     /// and the peer can be held only to what it was shown.
     pub fn on_close(&mut self) {
         self.cut_short = self.may_be_behind();
+        self.forks.retain(|it| it.1);
         let unfinished = self.unsynced.take().is_some() | self.offer.take().is_some();
         if !matches!(mem::take(&mut self.phase), Phase::Idle) || unfinished {
             self.want(Want::BothTotals);
@@ -309,6 +357,10 @@ impl Exchange {
     pub fn on_synced(&mut self) -> Option<Note> {
         self.unanswered = self.unanswered().map(Box::new);
         self.durable = self.unsynced.take().or(self.durable.take());
+        self.forks.retain_mut(|(fork, is_on_disk)| {
+            *is_on_disk = true;
+            !self.durable.as_ref().is_some_and(|it| it.covers(fork))
+        });
         let (phase, note) = match mem::take(&mut self.phase) {
             Phase::SavingProposal(saving) => {
                 let (proposal @ Proposal { totals, signature }, offer, again) = *saving;

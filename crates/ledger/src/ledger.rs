@@ -124,6 +124,11 @@ impl Ledger {
         self.accounts[self.accounts.find(peer)?].exchange.durable()
     }
 
+    /// Those to show beside it: checkpoints that both have signed, and that it does not cover.
+    pub fn forks(&self, peer: &NodeId) -> impl Iterator<Item = Checkpoint> {
+        self.accounts.find(peer).into_iter().flat_map(|id| self.accounts[id].exchange.forks(false))
+    }
+
     /// Opens the account of a peer that has connected and shown `theirs`.
     pub fn open(
         &mut self,
@@ -131,6 +136,18 @@ impl Ledger {
         peer: NodeId,
         admission: Admission,
         theirs: Option<Checkpoint>,
+    ) -> Result<AccountId, OpenError> {
+        self.open_with_forks(now, peer, admission, theirs, &[])
+    }
+
+    /// The same, if either side has shown [forks](Self::forks). Both must give those of both.
+    pub fn open_with_forks(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        admission: Admission,
+        theirs: Option<Checkpoint>,
+        forks: &[Checkpoint],
     ) -> Result<AccountId, OpenError> {
         let Signer { id: own, network, .. } = self.signer;
         let known = self.accounts.find(&peer);
@@ -141,7 +158,8 @@ impl Ledger {
             return Err(OpenError::AlreadyOpen);
         }
         let held = self.last_checkpoint(&peer);
-        if theirs.is_some_and(|shown| Some(shown) != held && !shown.verify(network, own, peer)) {
+        let mut shown = theirs.iter().chain(forks);
+        if shown.any(|it| Some(*it) != held && !it.verify(network, own, peer)) {
             return Err(OpenError::BadCheckpoint);
         }
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
@@ -162,7 +180,7 @@ impl Ledger {
                 self.newcomers.welcome(now);
             }
         }
-        self.resume_signing(now, id, theirs);
+        self.resume_signing(now, id, theirs, forks);
         self.review(now, id);
         Ok(id)
     }

@@ -15,8 +15,10 @@ impl Abilities {
     pub const BELLS: Self = Self(1);
     /// It takes a cursor that names the messages which it has passed.
     pub const CURSORS_AHEAD: Self = Self(1 << 1);
+    /// It heeds the forks in a hello.
+    pub const FORKS: Self = Self(1 << 2);
     /// Those of this build.
-    pub const OURS: Self = Self(Self::BELLS.0 | Self::CURSORS_AHEAD.0);
+    pub const OURS: Self = Self(Self::BELLS.0 | Self::CURSORS_AHEAD.0 | Self::FORKS.0);
     /// The kind of [attribute](Directory::attribute) in which a store lists them.
     pub(crate) const ATTRIBUTE: u8 = 0;
 

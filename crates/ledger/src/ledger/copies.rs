@@ -14,9 +14,16 @@ use crate::{Admission, Checkpoint};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
     pub peer: NodeId,
-    /// A later checkpoint of the two has a higher one.
+    /// A checkpoint that covers another has a higher one. That of a fork can be anything.
     pub version: u64,
     pub bytes: Vec<u8>,
+}
+
+impl Sealed {
+    /// Tells two copies of one version apart. It is the end of the cipher's tag.
+    pub fn mark(&self) -> [u8; 4] {
+        self.bytes.last_chunk().copied().unwrap_or_default()
+    }
 }
 
 /// What a [`Sealed`] of our own holds.
@@ -29,13 +36,13 @@ pub struct Unsealed {
 }
 
 impl Unsealed {
-    pub fn version(&self) -> u64 {
-        version(Some(self.checkpoint))
+    pub fn covers(&self, other: &Self) -> bool {
+        self.checkpoint.covers(&other.checkpoint)
     }
 }
 
-/// What has become of a copy that came back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What has become of a copy that came back, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Restoring {
     /// The disk has as much.
     Done,
@@ -51,34 +58,39 @@ impl Ledger {
         (!self.signed.is_empty()).then(|| std::mem::take(&mut self.signed))
     }
 
-    /// The [version](Sealed::version) of each checkpoint that can be sealed, those of open accounts first.
-    pub fn versions(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        let accounts = |open| self.accounts.iter().filter(move |it| it.connected == open);
-        let members = accounts(true).chain(accounts(false)).filter(|it| !it.is_stranger());
-        members.map(|it| (it.peer, version(it.exchange.durable()))).filter(|it| it.1 > 0)
+    /// The peers whose checkpoints can be sealed: members before strangers, and open accounts first.
+    pub fn sealable(&self) -> impl Iterator<Item = NodeId> {
+        let mut all = Vec::from_iter(self.accounts.iter().filter(|it| worth_a_copy(it).is_some()));
+        all.sort_by_key(|it| (it.is_stranger(), !it.connected));
+        all.into_iter().map(|it| it.peer)
     }
 
-    /// The checkpoint with a member that is on disk, and where that member is. Keys are free, so those
-    /// with strangers would fill any custodian.
+    /// The checkpoint that is on disk, and where a member is.
     pub fn seal(&self, peer: NodeId, address: Option<SocketAddr>) -> Option<Sealed> {
         let account = &self.accounts[self.accounts.find(&peer)?];
-        let checkpoint = account.exchange.durable().filter(|_| !account.is_stranger())?;
+        let (checkpoint, address) =
+            (worth_a_copy(account)?, address.filter(|_| !account.is_stranger()));
         let mut bytes = codec::encode(&(address, account.admission, checkpoint));
         let sealed = self.cipher().seal_in_place_append_tag(nonce(), Aad::from(peer.0), &mut bytes);
         sealed.expect("it is short");
-        Some(Sealed { peer, version: version(Some(checkpoint)), bytes })
+        Some(Sealed { peer, version: version(checkpoint), bytes })
     }
 
-    /// `None` unless we have sealed it, both have signed it, and it is later than what our disk has.
+    pub fn is_stranger(&self, peer: &NodeId) -> bool {
+        self.accounts.find(peer).is_none_or(|id| self.accounts[id].is_stranger())
+    }
+
+    /// `None` unless we have sealed it, both have signed it, and it has a total that our disk lacks.
     pub fn unseal(&self, Sealed { peer, mut bytes, .. }: Sealed) -> Option<Unsealed> {
         let plain = self.cipher().open_in_place(nonce(), Aad::from(peer.0), &mut bytes).ok()?;
         let ((address, admission, checkpoint), _) = codec::decode_prefix(plain).ok()?;
         let copy = Unsealed { peer, address, admission, checkpoint };
-        let is_later = copy.version() > version(self.last_checkpoint(&peer));
-        (is_later && checkpoint.verify(self.signer.network, self.signer.id, peer)).then_some(copy)
+        let account = self.accounts.find(&peer).map(|id| &self.accounts[id]);
+        let is_known = account.is_some_and(|it| it.exchange.has(&checkpoint, false));
+        (!is_known && checkpoint.verify(self.signer.network, self.signer.id, peer)).then_some(copy)
     }
 
-    /// Adopts `copy` as if its peer had shown it. Call it until it is done, but never between showing that
+    /// Adopts `copy` as if its peer had shown it, or keeps it as a fork. Call it until it is done, but never between showing that
     /// peer a checkpoint and opening its account.
     pub fn restore(&mut self, now: Instant, copy: &Unsealed) -> Restoring {
         let id = self.accounts.find(&copy.peer).unwrap_or_else(|| {
@@ -86,15 +98,18 @@ impl Ledger {
             self.accounts.insert(Account { admission: copy.admission, ..account })
         });
         let Account { exchange, state, connected, .. } = &mut self.accounts[id];
-        match copy.version() {
-            it if it <= version(exchange.durable()) => return Restoring::Done,
-            it if it <= version(exchange.newest()) => return Restoring::Saving,
-            _ if *connected => return Restoring::Blocked,
-            _ => exchange.adopt(copy.checkpoint),
+        match () {
+            () if exchange.has(&copy.checkpoint, false) => return Restoring::Done,
+            () if exchange.has(&copy.checkpoint, true) => return Restoring::Saving,
+            () if *connected => return Restoring::Blocked,
+            () => {}
         }
-        state.book.begin_adoption(exchange.sides(&copy.checkpoint).0);
-        self.apply(now, id, &copy.checkpoint, true);
-        self.accounts[id].update_limits(&self.config);
+        // A fork's totals count only once both ends know of them, or each would see another balance.
+        if exchange.adopt(copy.checkpoint) {
+            state.book.begin_adoption(exchange.sides(&copy.checkpoint).0);
+            self.apply(now, id, &copy.checkpoint, true);
+            self.accounts[id].update_limits(&self.config);
+        }
         self.save(id);
         Restoring::Saving
     }
@@ -103,7 +118,7 @@ impl Ledger {
     pub fn abandon_restoring(&mut self, peer: &NodeId) {
         let Some(id) = self.accounts.find(peer) else { return };
         let Account { exchange, state, connected, .. } = &mut self.accounts[id];
-        if !*connected && exchange.newest() != exchange.durable() {
+        if !*connected && exchange.has_unsynced() {
             exchange.on_close();
             state.book.on_close();
         }
@@ -116,14 +131,17 @@ impl Ledger {
     }
 }
 
+/// Keys are free, so a stranger's checkpoint is copied only once it has passed the ratio check, which takes work.
+fn worth_a_copy(account: &Account) -> Option<Checkpoint> {
+    account.exchange.durable().filter(|_| !account.is_stranger() || account.state.check.proven())
+}
+
 /// With this cipher, a repeated nonce shows only that two copies are equal.
 fn nonce() -> Nonce {
     Nonce::assume_unique_for_key([0; 12])
 }
 
 /// It tells a custodian how busy a link is, and nothing of its balance. Zero stands for none.
-fn version(checkpoint: Option<Checkpoint>) -> u64 {
-    let sum =
-        |it: Checkpoint| it.totals.iter().map(|it| it.owed.total() + it.forgiven).sum::<u64>();
-    checkpoint.map_or(0, |it| 1 + sum(it))
+fn version(checkpoint: Checkpoint) -> u64 {
+    1 + checkpoint.totals.iter().map(|it| it.owed.total() + it.forgiven).sum::<u64>()
 }

@@ -53,16 +53,19 @@ impl Ledger {
         self.signer.id > *peer && signed_at.is_some_and(|at| ended - at < UNNOTICED)
     }
 
-    /// Picks up from the valid checkpoint that a peer showed on connecting.
+    /// Picks up from the valid checkpoint that a peer showed on connecting, and the forks of both.
     pub(super) fn resume_signing(
         &mut self,
         now: Instant,
         id: AccountId,
         shown: Option<Checkpoint>,
+        forks: &[Checkpoint],
     ) {
-        let adopted = self.accounts[id].exchange.on_open(shown);
         let Account { exchange, state, .. } = &mut self.accounts[id];
+        let adopted = exchange.on_open(shown, forks);
         state.book.fall_back_to(exchange.known());
+        forks.iter().for_each(|fork| self.apply(now, id, fork, false));
+        let Account { exchange, state, .. } = &mut self.accounts[id];
         if let Some(checkpoint) = shown {
             if adopted {
                 state.book.begin_adoption(exchange.sides(&checkpoint).0);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base::{COPIES, NodeId};
 use ledger::Admission;
+use membership::Abilities;
 
 use super::greetings::Greeting;
 use super::room::{self, Room};
@@ -12,7 +13,7 @@ use super::{Action, Context, Overlay, joining, silence};
 use crate::link::{Link, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
-use crate::wire::meeting::{Contacts, Hello, Note, Place, Seeks, Software, Welcome};
+use crate::wire::meeting::{Contacts, Hello, MAX_FORKS, Note, Place, Seeks, Software, Welcome};
 
 /// Two links to one peer that start this close together, in opposite directions, are a race.
 const RACE: Duration = Duration::from_secs(2);
@@ -57,6 +58,7 @@ impl Overlay {
             checkpoint: cx.ledger.last_checkpoint(&peer),
             seeks,
             software: Software::ours(),
+            forks: cx.ledger.forks(&peer).take(MAX_FORKS).collect(),
         };
         let frame = Frame::Hello(Box::new(hello));
         self.actions.push_back(Action::Output(Output::Send { link: id, frame }));
@@ -95,7 +97,12 @@ impl Overlay {
             self.tell_place(id, Welcome::NoRoom, Contacts::new());
             return self.close(cx, id, "its release is too old");
         }
-        let agreed = hello.checkpoint == cx.ledger.last_checkpoint(&peer);
+        let mut forks = Vec::new();
+        if hello.software.shares(Abilities::FORKS) {
+            forks.extend(cx.ledger.forks(&peer).take(MAX_FORKS));
+            forks.extend(hello.forks.iter().take(MAX_FORKS));
+        }
+        let agreed = hello.checkpoint == cx.ledger.last_checkpoint(&peer) && forks.is_empty();
         let wanted = self.wanted.contains(&peer);
         let newcomer = hello.directory == 0 && !greeting.dialed;
         let expected = !agreed || wanted || self.plan.keepers().contains(&peer);
@@ -142,10 +149,11 @@ impl Overlay {
         let admission = credential
             .as_ref()
             .map_or(Admission::Stranger, |it| Admission::Member { operator: it.member().operator });
-        let account = match cx.ledger.open(now, peer, admission, hello.checkpoint) {
-            Ok(account) => account,
-            Err(error) => return self.close(cx, id, &error.to_string()),
-        };
+        let account =
+            match cx.ledger.open_with_forks(now, peer, admission, hello.checkpoint, &forks) {
+                Ok(account) => account,
+                Err(error) => return self.close(cx, id, &error.to_string()),
+            };
         match &credential {
             Some(it) => cx.ledger.identify(account, it.lineage().family, &hello.introduction),
             None => cx.ledger.locate(account, room::site(greeting.reached_at)),

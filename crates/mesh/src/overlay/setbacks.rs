@@ -1,9 +1,10 @@
 //! A store whose disk has gone back says so in the directory.
 //!
 //! Its custodians may have lost the list of its partners too, and an idle partner would never notice
-//! that its link is dead.
+//! that its link is dead. A relay cannot say so. But it can forget a partner only if all its custodians have gone back too.
 
 use base::{Map, NodeId};
+use membership::Directory;
 
 use super::{Context, Overlay};
 use crate::wire::meeting::Note;
@@ -26,13 +27,13 @@ impl Overlay {
         }
     }
 
-    /// Tries the link to each store that may have forgotten us, or dials it.
+    /// Tries the link to each partner that may have forgotten us, or dials it.
     pub(super) fn heed_setbacks(&mut self, cx: &Context) {
-        let setback = |id: &NodeId| cx.gossip.directory().attribute(id, ATTRIBUTE);
         let linked = cx.links.all().filter_map(|it| it.contact());
-        let partners = linked.chain(self.absent.all()).filter(|it| !setback(&it.id).is_empty());
-        for contact in Vec::from_iter(partners) {
-            let said = setback(&contact.id).to_vec();
+        let partners = linked.chain(self.absent.all());
+        let set_back =
+            partners.filter_map(|it| Some((it, setback(cx.gossip.directory(), &it.id)?)));
+        for (contact, said) in Vec::from_iter(set_back) {
             if self.setbacks.heeded.insert(contact.id, said.clone()) == Some(said) {
                 continue;
             }
@@ -42,4 +43,15 @@ impl Overlay {
             }
         }
     }
+}
+
+/// What a store has said of its last setback. For a relay it is what its custodians have said, if all have had one.
+fn setback(directory: &Directory, id: &NodeId) -> Option<Vec<u8>> {
+    let said = |id| Some(directory.attribute(id, ATTRIBUTE)).filter(|it| !it.is_empty());
+    if directory.live_store(id).is_some() {
+        return said(id).map(Vec::from);
+    }
+    let custodians = &directory.group(directory.position_of(id)).keepers;
+    Some(custodians.iter().map(said).collect::<Option<Vec<_>>>()?.concat())
+        .filter(|it| !it.is_empty())
 }

@@ -95,6 +95,7 @@ impl Rig {
             clock: self.now.wall,
             checkpoint: None,
             seeks: None,
+            forks: Vec::new(),
         }
     }
 

@@ -24,7 +24,13 @@ pub struct Hello {
     pub checkpoint: Option<ledger::Checkpoint>,
     pub seeks: Option<Seeks>,
     pub software: Software,
+    /// Checkpoints of the two that `checkpoint` does not cover. Only the first [`MAX_FORKS`] count.
+    #[serde(default)]
+    pub forks: Vec<ledger::Checkpoint>,
 }
+
+/// Any further ones wait for the next link.
+pub const MAX_FORKS: usize = 4;
 
 /// What a node runs, by its own word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,17 +135,17 @@ pub enum Note {
 /// What is said of the copies of a node's checkpoints that its custodians keep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Custody {
-    /// The versions that their owner has, by peer. Answered once on a link.
-    Compare(Vec<(ShortId, u64)>),
-    /// The peers of those that are later than the custodian's.
-    Lacking(Vec<ShortId>),
+    /// The versions that their owner has, by peer, and then the [mark](Sealed::mark) of each. Answered once on a link.
+    Compare(Vec<(ShortId, u64)>, #[serde(default)] Vec<[u8; 4]>),
+    /// The peers of those that the custodian lacks, and how many copies it returns.
+    Lacking(Vec<ShortId>, #[serde(default)] u32),
     /// From their owner to a custodian.
     Keep(Vec<Sealed>),
     /// From a custodian to their owner, which may lack them.
     Return(Vec<Sealed>),
     /// The sender reaches no custodian, and asks the peer that signed this to take it there.
     Entrust(Box<Sealed>),
-    /// From that peer to a custodian of this owner.
+    /// From that peer to a custodian of this owner. The owner sends a copy with a stranger so too.
     Leave(NodeId, Box<Sealed>),
 }
 

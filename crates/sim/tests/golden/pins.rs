@@ -16,7 +16,7 @@ use serde_json::Value;
 
 const DRAWS: usize = 6_000_000;
 /// The variants whose only field has become one of several, and where that now is.
-const GROWN: &[(&str, &str)] = &[("Expired", "/parts")];
+const GROWN: &[(&str, &str)] = &[("Expired", "/parts"), ("Compare", "/0"), ("Lacking", "/0")];
 
 /// A value that was decoded, and what this build encodes it as.
 pub struct Decoded {

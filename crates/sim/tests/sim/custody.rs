@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use base::{NodeId, Now};
 use checker::adversary::{Filter, Pass, filter};
 use ledger::{CheckpointReport, Sealed};
+use membership::Abilities;
 use mesh::meeting::{Custody, Note};
 use mesh::{Core, Frame, Input, Output};
-use sim::{Disk, Node, Settings, World};
+use sim::{Build, Disk, Node, Settings, World, honest};
 
 use crate::{SECOND, lossy, offer};
 
@@ -178,6 +179,92 @@ fn one_end_and_two_of_its_custodians_are_enough() {
     }
 }
 
+/// Two stores sign what one owes, and lose their disks. While no other returns a copy, they sign more the other way.
+/// `build` is that of the second from then on. Returns the two, and both checkpoints.
+fn fork(seed: u64, build: Option<Build>) -> (World, [Node; 2], [CheckpointReport; 2]) {
+    let mut world = World::running(Settings { relays: 0, ..settings(seed, 5) });
+    let (ends, others) = ([Node(0), Node(1)], [Node(2), Node(3), Node(4)]);
+    let sign = |world: &mut World, payer, rate| {
+        offer(world, &[payer], rate, 3 * SECOND);
+        world.run_for(70 * SECOND);
+        checkpoint(world, ends).unwrap()
+    };
+    let first = sign(&mut world, ends[0], 20);
+    for node in others {
+        rebuild(
+            &mut world,
+            node,
+            Arc::new(|setup, now| filter(Box::new(Core::new(setup, now)), Careless)),
+        );
+    }
+    empty(&mut world, &ends);
+    build.into_iter().for_each(|it| world.set_build(ends[1], it));
+    ends.into_iter().for_each(|node| world.start(node));
+    world.run_for(30 * SECOND);
+    let second = sign(&mut world, ends[1], 100);
+    let (debtor, sum) = (world.id(ends[0]), |it: &CheckpointReport| it.owed.values().sum::<u64>());
+    assert!(second.owed[&debtor] < first.owed[&debtor] && sum(&second) > 2 * sum(&first));
+    others.into_iter().for_each(|node| rebuild(&mut world, node, honest()));
+    (world, ends, [first, second])
+}
+
+fn rebuild(world: &mut World, node: Node, build: Build) {
+    world.stop(node);
+    world.set_build(node, build);
+    world.start(node);
+}
+
+#[test]
+fn a_checkpoint_that_comes_back_is_joined_with_a_greater_fork_whenever_an_end_loses_power() {
+    for seed in 0..12 {
+        let (mut world, ends, signed) = fork(seed, None);
+        world.run_for(SECOND * seed as u32 / 8);
+        world.power_cut(ends[seed as usize % 2]);
+        world.start(ends[seed as usize % 2]);
+        signed.iter().for_each(|it| assert_kept(&mut world, ends, it));
+        let blamed =
+            world.peers(ends[0]).into_iter().chain(world.peers(ends[1])).find(|it| !it.trusted);
+        assert!(blamed.is_none(), "{blamed:?}");
+    }
+}
+
+/// Like release 0.5.0, it neither shows nor heeds a fork, and gets no copy back that has a lower version.
+struct Unaware;
+
+impl Filter for Unaware {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        match &mut input {
+            Input::Frame { frame: Frame::Hello(hello), .. } => hello.forks.clear(),
+            Input::Frame { frame, .. } if is_custody(frame) => return,
+            _ => {}
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Hello(hello), .. } = &mut output {
+            hello.software.abilities.0 &= !Abilities::FORKS.0;
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn a_fork_waits_on_disk_until_the_other_end_has_upgraded() {
+    for seed in 0..4 {
+        let unaware = Arc::new(|setup, now| filter(Box::new(Core::new(setup, now)), Unaware));
+        let (mut world, ends, [first, second]) = fork(seed, Some(unaware));
+        world.run_for(10 * SECOND);
+        offer(&mut world, &ends[1..], 20, 3 * SECOND);
+        world.run_for(70 * SECOND);
+        assert_kept(&mut world, ends, &second);
+        assert_ne!(checkpoint(&mut world, ends), Some(second));
+        // The custodians' copies have been replaced by now.
+        ends.into_iter().for_each(|node| rebuild(&mut world, node, honest()));
+        assert_kept(&mut world, ends, &first);
+    }
+}
+
 /// The list of partners that each of them has is from before the relay came.
 #[test]
 fn an_idle_partner_is_met_though_a_whole_group_has_gone_back_to_old_disks() {
@@ -222,11 +309,10 @@ fn a_checkpoint_outlasts_both_its_ends_though_no_copy_has_arrived() {
     assert_kept(&mut world, ends, &signed);
 }
 
-#[test]
-#[should_panic(expected = "has rolled back")]
-fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger() {
-    let mut world = World::running(settings(0, 5));
+fn outlasts_both_ends_with_a_stranger(seed: u64, build: Build) {
+    let mut world = World::running(settings(seed, 5));
     let stranger = world.add(sim::Role::Stranger);
+    world.set_build(stranger, build);
     world.start(stranger);
     world.run_for(10 * SECOND);
     offer(&mut world, &[stranger], 5, 5 * SECOND);
@@ -235,13 +321,21 @@ fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger() {
     let (ends, signed) = links.find_map(|it| Some((it, checkpoint(&mut world, it)?))).unwrap();
     empty(&mut world, &ends);
     ends.into_iter().for_each(|node| world.start(node));
-    world.run_for(10 * SECOND);
-    let shown = checkpoint(&mut world, ends).map_or(0, |it| it.owed.values().sum());
-    assert!(shown >= signed.owed.values().sum(), "it has rolled back");
+    assert_kept(&mut world, ends, &signed);
 }
 
 #[test]
-#[should_panic(expected = "they disagree")]
+fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger() {
+    (0..6).for_each(|seed| outlasts_both_ends_with_a_stranger(seed, honest()));
+}
+
+#[test]
+#[should_panic(expected = "has rolled back")]
+fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger_that_serves_nothing() {
+    outlasts_both_ends_with_a_stranger(0, sim::adversary(checker::workload::AdversaryKind::Freeloader));
+}
+
+#[test]
 fn an_idle_partner_is_met_though_a_relay_has_lost_its_disk_with_all_its_custodians() {
     let mut world = World::running(settings(0, 24));
     let relay = world.relays()[0];

@@ -16,8 +16,9 @@ pub struct Holders {
 }
 
 struct Holder {
-    /// Until it has, another custodian takes its place.
-    has_answered: bool,
+    /// How many copies it has said that it returns, and how many have come. Until all have, another takes its place.
+    announced: Option<usize>,
+    returned: usize,
     unsent: Set<NodeId>,
     due: Instant,
     is_urgent: bool,
@@ -26,8 +27,8 @@ struct Holder {
 impl Holders {
     /// Whether `custodian` has yet to be asked on its link.
     pub fn asks(&mut self, custodian: NodeId) -> bool {
-        let (has_answered, unsent, is_urgent) = Default::default();
-        let holder = Holder { has_answered, unsent, due: Instant::MAX, is_urgent };
+        let (announced, returned, unsent, is_urgent) = Default::default();
+        let holder = Holder { announced, returned, unsent, due: Instant::MAX, is_urgent };
         !self.contains(&custodian) && self.linked.insert(custodian, holder).is_none()
     }
 
@@ -36,7 +37,7 @@ impl Holders {
     }
 
     pub fn is_asked(&self, custodian: &NodeId) -> bool {
-        self.linked.get(custodian).is_some_and(|it| !it.has_answered)
+        self.linked.get(custodian).is_some_and(|it| it.announced.is_none())
     }
 
     pub fn on_answer(
@@ -44,10 +45,15 @@ impl Holders {
         now: Instant,
         from: &NodeId,
         lacking: impl Iterator<Item = NodeId>,
+        announced: usize,
     ) {
         let holder = &mut self.linked[from];
         holder.unsent.extend(lacking);
-        (holder.has_answered, holder.due) = (true, now);
+        (holder.announced, holder.due) = (Some(announced), now);
+    }
+
+    pub fn on_returned(&mut self, from: &NodeId, count: usize) {
+        self.linked[from].returned += count;
     }
 
     /// It may have had the only copies, so the others wait no longer.
@@ -92,8 +98,11 @@ impl Holders {
     }
 
     fn in_use<'a>(&self, custodians: &'a [NodeId]) -> impl Iterator<Item = &'a NodeId> {
-        let has_answered = |id: &&NodeId| self.linked.get(*id).is_some_and(|it| it.has_answered);
-        custodians.iter().filter(has_answered).take(COPIES)
+        let has_answered = |it: &Holder| it.announced.is_some_and(|count| it.returned >= count);
+        custodians
+            .iter()
+            .filter(move |id| self.linked.get(*id).is_some_and(has_answered))
+            .take(COPIES)
     }
 }
 
@@ -111,7 +120,7 @@ mod tests {
     fn linked() -> Holders {
         let mut holders = Holders::default();
         ALL.into_iter().for_each(|it| assert!(holders.asks(it) && !holders.asks(it)));
-        ALL[1..].iter().for_each(|it| holders.on_answer(Instant(0), it, [].into_iter()));
+        ALL[1..].iter().for_each(|it| holders.on_answer(Instant(0), it, [].into_iter(), 0));
         assert!(holders.take_due(Instant(0), &ALL).is_empty());
         holders
     }
@@ -129,6 +138,16 @@ mod tests {
         assert_eq!(rounds, [vec![3], vec![], vec![1, 2], vec![]]);
         holders.on_link_down(&id(3));
         assert_eq!(sent(&mut holders, 600_000), [4]);
+    }
+
+    #[test]
+    fn no_copy_replaces_one_that_is_still_on_its_way_back() {
+        let mut holders = linked();
+        holders.on_answer(Instant(0), &id(0), [id(9)].into_iter(), 3);
+        holders.on_returned(&id(0), 2);
+        assert_eq!(sent(&mut holders, 0), []);
+        holders.on_returned(&id(0), 1);
+        assert_eq!(sent(&mut holders, 0), [0]);
     }
 
     #[test]

@@ -2,6 +2,8 @@
 //!
 //! Each end sends a new checkpoint to one custodian at once, so that four disks have it. Its other two get
 //! it within a minute. A node and a custodian compare what they have on each new link.
+//! Only the owner can tell whether one checkpoint covers another. So the custodian then returns each copy that
+//! differs, and is sent no other in its place until the owner's disk has as much.
 //! A node that reaches no custodian entrusts the copy to the peer that signed it, which takes it there.
 
 mod errands;
@@ -27,8 +29,8 @@ pub struct Custody {
     holders: Holders,
     /// The peers that have signed while no custodian was linked.
     unkept: Set<NodeId>,
-    /// Copies that have come back, and are not yet on our disk. Each with whether its peer lacks it too.
-    returned: Map<NodeId, (Unsealed, bool)>,
+    /// Copies that have come back, and are not yet on our disk. With whether their peer lacks one too.
+    returned: Map<NodeId, (Vec<Unsealed>, bool)>,
     errands: Errands,
     safe: Safe,
     /// The owners that have compared on their present links.
@@ -48,8 +50,8 @@ impl Custody {
 
     /// Whether a link to `peer` may begin now. One that lacks a checkpoint can learn it only from our hello.
     pub fn may_greet(&self, cx: &mut Context, peer: &NodeId) -> bool {
-        let must_wait = self.returned.get(peer).is_some_and(|(copy, is_lacking)| {
-            *is_lacking && cx.ledger.restore(cx.now.instant, copy) != Restoring::Done
+        let must_wait = self.returned.get(peer).is_some_and(|(copies, is_lacking)| {
+            *is_lacking && restore(cx, copies) != Restoring::Done
         });
         if !must_wait {
             cx.ledger.abandon_restoring(peer);
@@ -68,8 +70,11 @@ impl Overlay {
     /// The link to one of our custodians is ready.
     pub(super) fn compare_copies(&mut self, cx: &Context, id: LinkId) {
         if self.custody.holders.asks(cx.links[id].peer) {
-            let versions = cx.ledger.versions().take(MAX_OF_AN_OWNER);
-            self.tell(id, Word::Compare(versions.map(|it| (ShortId::from(&it.0), it.1)).collect()));
+            let copies =
+                cx.ledger.sealable().filter_map(|it| self.seal(cx, it)).take(MAX_OF_AN_OWNER);
+            let (versions, marks) =
+                copies.map(|it| ((ShortId::from(&it.peer), it.version), it.mark())).unzip();
+            self.tell(id, Word::Compare(versions, marks));
         }
     }
 
@@ -98,32 +103,34 @@ impl Overlay {
         let Custody { holders, errands, safe, compared, .. } = &mut self.custody;
         match word {
             _ if !member => {}
-            Word::Compare(versions) if compared.insert(peer) => {
-                let (later, lacking) = safe.compare(&peer, versions);
-                self.tell_copies(id, &later, Word::Return);
-                self.tell(id, Word::Lacking(lacking));
+            Word::Compare(versions, marks) if compared.insert(peer) => {
+                let (others, lacking) = safe.compare(&peer, versions, &marks);
+                self.tell_copies(id, &others, Word::Return);
+                self.tell(id, Word::Lacking(lacking, others.len() as u32));
             }
-            Word::Lacking(lacking) if holders.is_asked(&peer) => {
+            Word::Lacking(lacking, returned) if holders.is_asked(&peer) => {
                 let lacking: Set<_> = lacking.into_iter().collect();
-                let peers = cx.ledger.versions().map(|it| it.0);
-                holders.on_answer(
-                    now,
-                    &peer,
-                    peers.filter(|it| lacking.contains(&ShortId::from(it))),
-                );
+                let peers = cx.ledger.sealable().filter(|it| lacking.contains(&ShortId::from(it)));
+                holders.on_answer(now, &peer, peers, returned as usize);
                 self.send_copies(cx);
             }
             Word::Keep(copies) => {
                 copies.into_iter().for_each(|copy| safe.keep(peer, false, family, copy))
             }
-            Word::Return(copies) if holders.contains(&peer) => self.on_returned(cx, copies),
+            Word::Return(copies) if holders.contains(&peer) => {
+                holders.on_returned(&peer, copies.len());
+                self.on_returned(cx, copies);
+                self.send_copies(cx);
+            }
             Word::Entrust(copy)
                 if copy.peer == self.id && cx.ledger.last_checkpoint(&peer).is_some() =>
             {
                 errands.add(now, peer, *copy);
                 self.dial_soon(now);
             }
-            Word::Leave(owner, copy) if copy.peer == peer => safe.keep(owner, true, family, *copy),
+            Word::Leave(owner, copy) if [copy.peer, owner].contains(&peer) => {
+                safe.keep(owner, true, family, *copy)
+            }
             _ => {}
         }
     }
@@ -137,10 +144,10 @@ impl Overlay {
     pub(super) fn custody_on_closed(&mut self, cx: &mut Context, peer: &NodeId) {
         self.custody.compared.swap_remove(peer);
         self.custody.holders.on_link_down(peer);
-        if let Some((copy, _)) =
+        if let Some((copies, _)) =
             self.custody.returned.get(peer).filter(|_| !self.greetings.has(peer))
         {
-            cx.ledger.restore(cx.now.instant, copy);
+            restore(cx, copies);
         }
     }
 
@@ -181,8 +188,11 @@ impl Overlay {
 
     fn on_returned(&mut self, cx: &mut Context, copies: Vec<Sealed>) {
         for copy in copies.into_iter().filter_map(|it| cx.ledger.unseal(it)) {
-            let (held, _) = self.custody.returned.entry(copy.peer).or_insert((copy, false));
-            *held = std::cmp::max_by_key(*held, copy, Unsealed::version);
+            let (held, _) = self.custody.returned.entry(copy.peer).or_default();
+            if !held.iter().any(|it| it.covers(&copy)) {
+                held.retain(|it| !copy.covers(it));
+                held.push(copy);
+            }
             let address = self.absent.address_of(&copy.peer).or(copy.address);
             if let Some(address) = address.filter(|_| cx.links.to(&copy.peer).is_none()) {
                 self.absent.resume(cx.now.instant, Contact { id: copy.peer, address }, false);
@@ -195,9 +205,9 @@ impl Overlay {
 
     fn restore_returned(&mut self, cx: &mut Context) {
         let mut blocked = Vec::new();
-        self.custody.returned.retain(|peer, (copy, is_lacking)| {
+        self.custody.returned.retain(|peer, (copies, is_lacking)| {
             let is_greeting = self.greetings.has(peer);
-            let state = (!is_greeting).then(|| cx.ledger.restore(cx.now.instant, copy));
+            let state = (!is_greeting).then(|| restore(cx, copies));
             if state == Some(Restoring::Blocked) {
                 *is_lacking = true;
                 blocked.extend(cx.links.to(peer).map(|it| it.0));
@@ -212,9 +222,17 @@ impl Overlay {
         for (custodian, peers) in
             self.custody.holders.take_due(cx.now.instant, self.plan.custodians())
         {
-            let copies = Vec::from_iter(peers.into_iter().filter_map(|it| self.seal(cx, it)));
+            let (early, due): (Vec<_>, _) =
+                peers.into_iter().partition(|it| self.custody.is_restoring(it));
+            early.into_iter().for_each(|it| self.custody.holders.on_signed(cx.now.instant, it));
+            let copies = due.into_iter().filter_map(|it| self.seal(cx, it));
+            let (strangers, members): (Vec<_>, _) =
+                copies.partition(|it| cx.ledger.is_stranger(&it.peer));
             if let Some((id, _)) = cx.links.to(&custodian) {
-                self.tell_copies(id, &copies, Word::Keep);
+                self.tell_copies(id, &members, Word::Keep);
+                strangers
+                    .into_iter()
+                    .for_each(|it| self.tell(id, Word::Leave(self.id, Box::new(it))));
             }
         }
     }
@@ -235,4 +253,10 @@ impl Overlay {
     fn tell(&mut self, id: LinkId, word: Word) {
         self.send(id, Note::Custody(word));
     }
+}
+
+/// Restores each of one peer's `copies`, and tells of the one that is least far.
+fn restore(cx: &mut Context, copies: &[Unsealed]) -> Restoring {
+    let states = copies.iter().map(|it| cx.ledger.restore(cx.now.instant, it));
+    states.max().unwrap_or(Restoring::Done)
 }

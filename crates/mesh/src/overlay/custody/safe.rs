@@ -1,6 +1,6 @@
 //! The custodian's side: the latest sealed checkpoint of each owner with each of its peers.
 
-use base::{Map, NodeId, codec};
+use base::{Map, NodeId, Set, codec};
 use ledger::Sealed;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub const MAX_SEALED: usize = 384;
 pub struct Slot {
     pub owner: NodeId,
     pub peer: NodeId,
-    /// The peer has brought it, and could have made it up. So it replaces nothing that the owner has sent.
+    /// The peer has brought it, and could have made it up, or is a stranger. So it replaces no other, and goes first.
     pub is_left: bool,
 }
 
@@ -54,8 +54,8 @@ impl Safe {
 
     pub fn keep(&mut self, owner: NodeId, is_left: bool, family: Family, copy: Sealed) {
         let slot = Slot { owner, peer: copy.peer, is_left };
-        let held = [false, is_left].map(|is_left| self.version(&Slot { is_left, ..slot }));
-        if copy.bytes.len() > MAX_SEALED || held.iter().any(|it| copy.version <= *it) {
+        let is_owners = self.get(&Slot { is_left: false, ..slot }).is_some_and(|it| *it == copy);
+        if copy.bytes.len() > MAX_SEALED || is_owners || copy.version < self.version(&slot) {
             return;
         }
         let left = Slot { is_left: true, ..slot };
@@ -66,41 +66,38 @@ impl Safe {
         self.unsaved.entry(slot).or_insert(had_row);
         self.insert(slot, Row { copy, family });
         if self.owners[&owner].len() > MAX_OF_AN_OWNER {
-            // No flood of made-up copies pushes the owner's own out.
-            let rows = self.owners[&owner].keys();
-            let mut oldest = Vec::from_iter(rows.copied());
-            oldest.sort_by_key(|it| !it.is_left);
-            let left = oldest.iter().filter(|it| it.is_left).count();
-            let count = if left > 0 { left.min(EVICTED) } else { EVICTED };
-            self.remove_all(oldest[..count].to_vec());
+            self.evict(self.owners[&owner].keys().copied().collect());
         }
         if self.len > MAX_KEPT {
             let mut counts = Map::<_, usize>::default();
             self.rows().for_each(|(_, row)| *counts.entry(row.family).or_default() += 1);
             let most = counts.into_iter().max_by_key(|it| it.1).map(|it| it.0);
             let theirs = self.rows().filter(|it| Some(it.1.family) == most);
-            self.remove_all(theirs.map(|it| *it.0).take(EVICTED).collect());
+            self.evict(theirs.map(|it| *it.0).collect());
         }
     }
 
-    /// The copies that are later than the `versions` of their `owner`, and the peers of those that are not as late.
+    /// The copies that differ from those that their `owner` has, and the peers of those that it should send.
+    /// Without `marks`, two of one version count as the same.
     pub fn compare(
         &self,
         owner: &NodeId,
         versions: Vec<(ShortId, u64)>,
+        marks: &[[u8; 4]],
     ) -> (Vec<Sealed>, Vec<ShortId>) {
-        let mut lacking: Map<_, _> = versions.into_iter().take(MAX_OF_AN_OWNER).collect();
-        let rows = || self.owners.get(owner).into_iter().flatten();
-        let theirs = |slot: &Slot| lacking.get(&ShortId::from(&slot.peer)).copied().unwrap_or(0);
-        let later = rows().filter(|it| it.1.copy.version > theirs(it.0));
-        let later = later.map(|it| it.1.copy.clone()).collect();
-        for (slot, row) in rows().filter(|it| !it.0.is_left) {
+        let owned = versions.into_iter().take(MAX_OF_AN_OWNER).enumerate();
+        let owned: Map<_, _> = owned.map(|(at, it)| (it.0, (it.1, marks.get(at)))).collect();
+        let (mut others, mut lacking) = (Vec::new(), Set::from_iter(owned.keys().copied()));
+        for (slot, Row { copy, .. }) in self.owners.get(owner).into_iter().flatten() {
             let peer = ShortId::from(&slot.peer);
-            if lacking.get(&peer).is_some_and(|it| *it <= row.copy.version) {
+            let (version, mark) = owned.get(&peer).copied().unwrap_or_default();
+            let is_same = version == copy.version && mark.is_none_or(|it| *it == copy.mark());
+            others.extend((!is_same).then(|| copy.clone()));
+            if !slot.is_left && (is_same || version < copy.version) {
                 lacking.swap_remove(&peer);
             }
         }
-        (later, lacking.into_keys().collect())
+        (others, lacking.into_iter().collect())
     }
 
     pub fn get(&self, slot: &Slot) -> Option<&Sealed> {
@@ -151,8 +148,11 @@ impl Safe {
         }
     }
 
-    fn remove_all(&mut self, slots: Vec<Slot>) {
-        slots.iter().for_each(|slot| self.remove(slot));
+    /// Removes the oldest of `slots`. No flood of those that were left pushes any other out.
+    fn evict(&mut self, mut slots: Vec<Slot>) {
+        let are_any_left = slots.iter().any(|it| it.is_left);
+        slots.retain(|it| it.is_left == are_any_left);
+        slots.iter().take(EVICTED).for_each(|slot| self.remove(slot));
         self.owners.retain(|_, rows| {
             rows.shrink_to(2 * rows.len());
             !rows.is_empty()
@@ -182,17 +182,22 @@ mod tests {
     }
 
     #[test]
-    fn each_side_learns_of_the_others_later_checkpoints_in_whatever_order_they_came() {
+    fn each_side_learns_of_the_others_checkpoints_in_whatever_order_they_came() {
         let mut safe = Safe::default();
-        for (peer, version) in [(1, 5), (1, 4), (2, 5), (3, 5), (4, 5)] {
+        for (peer, version) in [(1, 5), (1, 4), (2, 5), (3, 5), (4, 5), (6, 5)] {
             safe.keep(id(0), false, None, copy(peer, version));
         }
-        let owners = [(1, 4), (2, 5), (3, 6), (5, 1)].map(|it| (ShortId::from(&id(it.0)), it.1));
-        let (later, mut lacking) = restarted(&mut safe).compare(&id(0), owners.into());
+        let owners =
+            [(1, 4), (2, 5), (3, 6), (5, 1), (6, 5)].map(|it| (ShortId::from(&id(it.0)), it.1));
+        let marks = [4, 5, 6, 1, 9].map(|it| [it; 4]);
+        let (others, mut lacking) = restarted(&mut safe).compare(&id(0), owners.into(), &marks);
         lacking.sort_by_key(|it| it.0);
         assert_eq!(
-            (later, lacking),
-            (vec![copy(1, 5), copy(4, 5)], vec![owners[2].0, owners[3].0])
+            (others, lacking),
+            (
+                [1, 3, 4, 6].map(|it| copy(it, 5)).into(),
+                owners[2..].iter().map(|it| it.0).collect()
+            )
         );
     }
 
@@ -201,10 +206,10 @@ mod tests {
         let mut safe = Safe::default();
         safe.keep(id(0), true, None, copy(1, 9));
         safe.keep(id(0), false, None, copy(1, 5));
-        assert_eq!(safe.compare(&id(0), vec![]).0, [copy(1, 9), copy(1, 5)]);
+        assert_eq!(safe.compare(&id(0), vec![], &[]).0, [copy(1, 9), copy(1, 5)]);
         safe.keep(id(0), false, None, copy(1, 9));
         safe.keep(id(0), true, None, copy(1, 9));
-        assert_eq!(restarted(&mut safe).compare(&id(0), vec![]).0, [copy(1, 9)]);
+        assert_eq!(restarted(&mut safe).compare(&id(0), vec![], &[]).0, [copy(1, 9)]);
     }
 
     #[test]
@@ -219,7 +224,7 @@ mod tests {
         }
         safe.keep(id(0), false, ours, Sealed { bytes: vec![0; MAX_SEALED + 1], ..copy(1, 6) });
         assert_eq!(safe.unsaved.len(), safe.len);
-        assert!(safe.compare(&id(0), vec![]).0.contains(&copy(1, 5)));
+        assert!(safe.compare(&id(0), vec![], &[]).0.contains(&copy(1, 5)));
         assert_eq!(restarted(&mut safe).len, safe.rows().count());
     }
 }
