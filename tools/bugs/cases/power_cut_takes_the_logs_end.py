@@ -1,31 +1,37 @@
 """If older backups are written over three logs after a power cut that took the last second of `log-end`, pages have holes.
 
-The backups are made just before that second, and every file keeps its inode. Nobody gives anything up, so pages must be whole
-or refused. --control: they keep their logs.
+The backups are made just before that second, and every file keeps its inode. The cut takes every write that was not synced.
+Nobody gives anything up, so pages must be whole or refused. --control: they keep their logs.
 """
 
+import shutil
 import time
 
 from ..drivers.history import fill
 from ..drivers.losses import TOPICS, copy, demand_no_hole
+from ..drivers.mains import Mains
 from ..drivers.network import Network
-from ..drivers.steps import CONTROL, need
+from ..drivers.node import Node, ready
+from ..drivers.steps import CONTROL, assume, each, say
 
 with Network(bootstraps=3) as net:
-    stores = net.grow(*["1GB"] * 3)
+    stores = [net.add("1GB") for _ in range(3)]
+    mains = [Mains(net, it, it.data) for it in stores]
+    for it in mains:
+        it.start()
+    ready(*stores)
     acked = fill(stores, TOPICS, 48)
     time.sleep(20)
     for store in stores:
         copy(store.data / "log", store.home / "backup")
-    synced = [(it.data / "log-end").read_bytes() for it in stores]
-    began = time.monotonic()
+    synced, began = [(it.data / "log-end").read_bytes() for it in stores], time.monotonic()
     acked |= fill(stores, TOPICS, 6)
-    for store in stores:
-        store.power_cut()
-    need(time.monotonic() - began < 1, "set-up: the cut came too late")
-    for store, note in zip(stores, synced, strict=True):
-        (store.data / "log-end").write_bytes(note)
+    each(Node.power_cut, stores)
+    assume(time.monotonic() - began < 1, "the cut came too late")
+    for it, store, note in zip(mains, stores, synced, strict=True):
+        it.lose(store.data)
+        say(store, "has lost its note:", (store.data / "log-end").read_bytes() == note)
         if not CONTROL:
-            copy(f"{store.home}/backup/.", store.data / "log")
-        store.start()
+            shutil.copytree(store.home / "backup", store.data / "log", dirs_exist_ok=True)
+        it.start()
     demand_no_hole(stores, acked)

@@ -332,7 +332,10 @@ fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger() {
 #[test]
 #[should_panic(expected = "has rolled back")]
 fn a_checkpoint_outlasts_both_its_ends_though_one_is_a_stranger_that_serves_nothing() {
-    outlasts_both_ends_with_a_stranger(0, sim::adversary(checker::workload::AdversaryKind::Freeloader));
+    outlasts_both_ends_with_a_stranger(
+        0,
+        sim::adversary(checker::workload::AdversaryKind::Freeloader),
+    );
 }
 
 #[test]
