@@ -13,8 +13,6 @@ use crate::wire::cursor::Cursor;
 
 /// A publish or a read is answered within this time.
 pub const DEADLINE: Duration = Duration::from_secs(8);
-/// A stream that has heard from its keepers within this time counts as [caught up](Command::CatchUp).
-pub(crate) const CURRENT: Duration = Duration::from_secs(1);
 /// Keepers refuse a message that is stamped further ahead of their clock than this.
 pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 /// The same for one that is behind it.
@@ -82,11 +80,12 @@ pub enum Command {
     /// Subscribes from now on, for users who have no cursor. Where another stream would end with
     /// [`Refusal::TooLate`], this one gives the message.
     Listen { topic: Topic },
-    /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far.
+    /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far, by a
+    /// read that has yet to begin. A feed may be behind however lately it has been heard.
     /// Answered by [`Reply::CaughtUp`], unless the subscription ends. Further ones before that share it.
     CatchUp,
-    /// The core's own. The same, but by a read that has yet to begin, however lately the stream has heard.
-    Sweep,
+    /// The same for what had been acknowledged when it subscribed. One that began with a read has that already.
+    ConfirmStart,
     /// The core's own. The same for what had been acknowledged by then, which a live feed shows with no read.
     Confirm(base::Instant),
     /// Ends the subscription that was made with the same [`Call`]. Not answered.

@@ -12,8 +12,7 @@ use crate::reader::Reader;
 use crate::row::Row;
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
 use crate::{
-    Added, Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, Synced,
-    follows_copy, frame, is_another_try,
+    Added, Append, Disk, DiskFault, Entry, FileName, Store, StoreError, Synced, frame, is_new_try,
 };
 
 /// Bounds the memory of a segment of tiny records.
@@ -121,12 +120,7 @@ impl Store {
                 }
                 // The old frame goes with its segment, so a later date needs the record again.
                 Some((_, date)) if !copy && stored_at - date > expiry.renewal() => whole,
-                Some((last, date))
-                    if !copy
-                        && (arrived - last > REARRIVAL
-                            || follows_copy(last, arrived)
-                            || is_another_try(last, arrived)) =>
-                {
+                Some((last, date)) if !copy && is_new_try(last, arrived) => {
                     (Added::Arrival, date, frame::REARRIVAL_FRAME)
                 }
                 _ => continue,

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Outline;
 
-/// A published message that is already held gains a new arrival if its last is older than this,
-/// if it [follows a copy](follows_copy), or if it [is another try](is_another_try).
+/// Publishes of one message that arrive further apart than this are [different tries](is_new_try).
 pub const REARRIVAL: Duration = Duration::from_secs(5);
 
 /// How a message came, which the last three bits of its arrival say.
@@ -36,10 +35,16 @@ impl Came {
     }
 }
 
+/// Whether a publish that has `arrived` is a later try than the one that came at `last`. The log then gives the
+/// message a new arrival, and readers who have come in between are owed it.
+pub fn is_new_try(last: Stamp, arrived: Stamp) -> bool {
+    arrived - last > REARRIVAL || follows_copy(last, arrived) || is_another_try(last, arrived)
+}
+
 /// Whether `arrived` is a publish's, and later than a copy's at `last`. That is a retry however soon it
 /// comes: its sender waits [`REARRIVAL`] after a failure, but cannot know when repair has copied that try.
 /// Nor can it know of an [echo](is_echo).
-pub fn follows_copy(last: Stamp, arrived: Stamp) -> bool {
+fn follows_copy(last: Stamp, arrived: Stamp) -> bool {
     let was_repaired = Came::of(last) == Came::Copied || is_echo(last) && !is_echo(arrived);
     was_repaired && Came::of(arrived) == Came::Published && arrived > last
 }
@@ -56,7 +61,7 @@ pub fn retry_of(arrival: Stamp) -> u8 {
 
 /// Whether `arrived` is that of a retry, and `last` of an earlier try. A failed one can come at any time,
 /// so the two may be close.
-pub fn is_another_try(last: Stamp, arrived: Stamp) -> bool {
+fn is_another_try(last: Stamp, arrived: Stamp) -> bool {
     retry_of(arrived) != 0 && retry_of(arrived) != retry_of(last) && arrived > last
 }
 

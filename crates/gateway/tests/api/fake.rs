@@ -206,13 +206,13 @@ impl Core {
                 }
                 Reply::Page(Ok(Page { complete: !self.is_thin, ..page }.into()))
             }
-            Command::CatchUp if self.subscribed.contains_key(&call) => {
+            Command::CatchUp | Command::ConfirmStart if self.subscribed.contains_key(&call) => {
                 for (topic, text) in std::mem::take(&mut self.undelivered) {
                     self.plant(&IDENTITY, topic, 0, text);
                 }
                 Reply::CaughtUp(verdict)
             }
-            Command::CatchUp => return,
+            Command::CatchUp | Command::ConfirmStart => return,
             Command::Unsubscribe => {
                 self.backlogs.remove(&call);
                 if let Some(topic) = self.subscribed.remove(&call) {
@@ -256,7 +256,7 @@ impl Core {
             }
             Command::TestAddress | Command::Ping => return,
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
-            Command::Sweep | Command::Confirm(_) => unreachable!("they are the core's own"),
+            Command::Confirm(_) => unreachable!("it is the core's own"),
         };
         self.replies.push((call, reply));
     }

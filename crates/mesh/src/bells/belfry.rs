@@ -17,8 +17,6 @@ use crate::api::DEADLINE;
 use crate::wire::bell::{Answer, Heed, Watcher};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 
-/// After a start, it rings again for what arrived this long before its last arrival.
-const RECALLED: Duration = Duration::from_secs(600);
 /// A copy rings even if it is settled, up to this age. The spares that took it may lack the watchers.
 const RECENT: Duration = Duration::from_secs(3600);
 /// A roster is dropped after this time, so that its expired watchers go.
@@ -68,17 +66,15 @@ pub struct Belfry {
 }
 
 impl Belfry {
-    /// Its numbers follow `number`, which differs at each start.
-    pub fn new(last_arrival: Stamp, number: u64) -> Self {
-        Self::with_room(Room::USUAL, last_arrival, number)
+    /// It rings for all that has arrived `since` then. Its numbers follow `number`, which differs at each start.
+    pub fn new(since: Option<Stamp>, number: u64) -> Self {
+        Self::with_room(Room::USUAL, since, number)
     }
 
-    fn with_room(room: Room, last_arrival: Stamp, number: u64) -> Self {
+    fn with_room(room: Room, since: Option<Stamp>, number: u64) -> Self {
         let (rosters, weight, unread, failed, queries, tickets, turns) = Default::default();
         let (mut review, owed) = (Review::default(), Owed::new(room.owed));
-        if last_arrival > Stamp(0) {
-            review.add(Search::Arrivals(last_arrival - RECALLED));
-        }
+        since.into_iter().for_each(|since| review.add(Search::Arrivals(since)));
         Self {
             room,
             rosters,
@@ -199,6 +195,11 @@ impl Belfry {
         self.unread.extend(self.failed.drain(..));
         self.review.is_waiting = self.queries.values().any(Option::is_none);
         self.owed.check();
+    }
+
+    /// Whether the log has arrivals that it has yet to ring for.
+    pub fn is_behind(&self) -> bool {
+        self.review.is_under_way()
     }
 
     pub fn is_idle(&self) -> bool {

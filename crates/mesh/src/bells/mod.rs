@@ -9,6 +9,7 @@ mod outages;
 mod owed;
 mod review;
 mod roster;
+mod watermark;
 mod ways;
 
 use std::collections::VecDeque;
@@ -22,6 +23,7 @@ use store::{Direction, Query, StoreError};
 
 use self::belfry::Belfry;
 use self::outages::Outages;
+use self::watermark::Watermark;
 use crate::link::Links;
 use crate::machine::LinkId;
 use crate::transfer::{Service, Transfer};
@@ -69,11 +71,13 @@ pub enum Action {
     Query(u64, Query),
     /// It comes again until [`Bells::heed`] is called.
     Rang(Ring),
+    Save(Vec<u8>),
 }
 
 pub struct Bells {
     /// A store's side.
     belfry: Option<Box<Belfry>>,
+    watermark: Option<Watermark>,
     outages: Outages,
     /// The number of each keeper's last bell for a topic.
     heard: LruCache<(TopicId, NodeId), u64>,
@@ -84,11 +88,18 @@ pub struct Bells {
 }
 
 impl Bells {
-    /// A store gives the highest arrival on its disk.
-    pub fn new(last_arrival: Option<Stamp>, mut rng: fastrand::Rng) -> Self {
-        let belfry = last_arrival.map(|it| Box::new(Belfry::new(it, rng.u64(..1 << 62))));
+    /// A store gives the highest arrival on its disk, and what [`Action::Save`] has left.
+    pub fn new(
+        now: Instant,
+        last_arrival: Option<Stamp>,
+        saved: Option<&[u8]>,
+        mut rng: fastrand::Rng,
+    ) -> Self {
+        let watermark = last_arrival.map(|it| Watermark::new(now, it, saved));
+        let since = watermark.as_ref().filter(|_| last_arrival > Some(Stamp(0))).map(|it| it.since);
+        let belfry = last_arrival.map(|_| Box::new(Belfry::new(since, rng.u64(..1 << 62))));
         let (outages, answers, actions) = Default::default();
-        Self { belfry, outages, heard: LruCache::new(MAX_HEARD), answers, rng, actions }
+        Self { belfry, watermark, outages, heard: LruCache::new(MAX_HEARD), answers, rng, actions }
     }
 
     /// The record that has `topic`'s keepers ring this node, once it is published.
@@ -139,6 +150,7 @@ impl Bells {
     /// `now` comes with the arrival clock.
     pub fn handle_stored(&mut self, now: (Instant, Stamp), record: &Record, arrived: Stamp) {
         self.belfry.iter_mut().for_each(|belfry| belfry.on_stored(now, record, arrived));
+        self.watermark.iter_mut().for_each(|it| it.on_stored(arrived));
     }
 
     /// `today` is a date that has surely come.
@@ -169,6 +181,8 @@ impl Bells {
     pub fn tick(&mut self, cx: &Context, fellows: &[NodeId]) {
         let Some(belfry) = &mut self.belfry else { return };
         belfry.tick();
+        let save = self.watermark.as_mut().and_then(|it| it.tick(cx.now, belfry.is_behind()));
+        self.actions.extend(save.map(Action::Save));
         self.outages.tick(cx, fellows).into_iter().for_each(|span| belfry.raise_alarm(span));
     }
 

@@ -37,7 +37,11 @@ impl Review {
     }
 
     pub fn has_query(&self) -> bool {
-        !self.is_waiting && (self.pass.is_some() || !self.waiting.is_empty())
+        !self.is_waiting && self.is_under_way()
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.pass.is_some() || !self.waiting.is_empty()
     }
 
     pub fn take_query(&mut self, limit: usize) -> Option<Query> {

@@ -12,7 +12,7 @@ use super::calls::{Action, Calls, Purpose};
 use super::page::{Request, is_final};
 use super::read_position::{ReadPosition, edge};
 use crate::api::{
-    CURRENT, Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
+    Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
 };
 use crate::client::Outset;
 use crate::streams::{Given, HELD_UP, Handover, Headway, Novelty};
@@ -48,9 +48,9 @@ pub struct Stream {
     is_quiet: bool,
     /// Where it began in each part that was open then, if it is from now.
     outsets: Vec<(TopicId, Outset)>,
-    /// Until then it counts as [caught up](Command::CatchUp), having only just begun.
-    current_until: Instant,
-    /// By when it must say that it is.
+    /// Its first cursor is that of the latest page, so nothing from before it is still to come.
+    began_by_reading: bool,
+    /// By when it must say that it has [caught up](Command::CatchUp).
     awaited: Option<Instant>,
     /// What each leg must then show.
     demand: Demand,
@@ -61,7 +61,6 @@ pub struct Stream {
 enum Demand {
     CatchUp,
     Confirm(Instant),
-    Sweep,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -130,7 +129,7 @@ impl Stream {
             headway: Headway::default(),
             is_quiet: true,
             outsets,
-            current_until: Instant(0),
+            began_by_reading: false,
             awaited: handover.awaited,
             demand: Demand::CatchUp,
         };
@@ -151,16 +150,15 @@ impl Stream {
 
     /// Its legs are asked as it [advances](Self::advance).
     pub fn catch_up(&mut self, now: Instant, calls: &mut Calls, command: &Command) {
-        self.demand = match (self.awaited.map(|_| self.demand), command) {
-            (None | Some(Demand::CatchUp), Command::CatchUp) => Demand::CatchUp,
+        self.demand = match (self.awaited, command) {
+            (None, Command::ConfirmStart) if self.began_by_reading => {
+                return calls.reply(self.call, Reply::CaughtUp(Ok(())));
+            }
             (None, Command::Confirm(through)) => Demand::Confirm(*through),
             // One answer must do for both.
-            _ => Demand::Sweep,
+            _ => Demand::CatchUp,
         };
         self.awaited = Some(now + DEADLINE);
-        if now < self.current_until && self.demand == Demand::CatchUp {
-            return self.end_wait(calls, Ok(()));
-        }
         self.legs.values_mut().for_each(|leg| leg.currency = Currency::Unknown);
     }
 
@@ -312,7 +310,7 @@ impl Stream {
         let place = ReadPosition::of(page.newer).without_rewind();
         let read = place.parts().filter(|it| it.marks.len() >= COPIES);
         self.outsets = read.map(|it| (it.topic, Outset::at(it))).collect();
-        (self.place, self.stage, self.current_until) = (Some(place), Stage::Live, now + CURRENT);
+        (self.place, self.stage, self.began_by_reading) = (Some(place), Stage::Live, true);
         self.answer(calls);
         Ok(())
     }
@@ -589,7 +587,6 @@ impl Leg {
             let command = match demand {
                 Demand::CatchUp => Command::CatchUp,
                 Demand::Confirm(through) => Command::Confirm(through),
-                Demand::Sweep => Command::Sweep,
             };
             calls.push(Action::Command(call, command));
         }

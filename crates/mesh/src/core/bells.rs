@@ -6,6 +6,7 @@ use base::{NodeId, Record, Stamp, TopicId};
 use store::{Answer, StoreError};
 
 use super::Core;
+use super::saved::Shelf;
 use crate::bells::{Action, Bells, Context};
 use crate::keeper::Caller;
 use crate::machine::LinkId;
@@ -29,6 +30,7 @@ impl Core {
             Action::Send(link, parcel) => self.send(link, Frame::Bell(parcel)),
             Action::Query(ticket, query) => self.query(Caller::Bells(ticket), query),
             Action::Rang(ring) => self.streams_on_ring(ring),
+            Action::Save(value) => self.save(Shelf::Bells, &[], Some(value)),
         }
         true
     }

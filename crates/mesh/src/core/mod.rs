@@ -138,7 +138,12 @@ impl Core {
             saved.take(Shelf::Directory),
         );
         let last_arrival = setup.store.as_ref().map(|store| store.condition.last_arrival);
-        let bells = Bells::new(last_arrival, fastrand::Rng::with_seed(setup.seed.swap_bytes()));
+        let bells = Bells::new(
+            now.instant,
+            last_arrival,
+            saved.take_one(Shelf::Bells).as_deref(),
+            fastrand::Rng::with_seed(setup.seed.swap_bytes()),
+        );
         let keeper = setup.store.map(|store| {
             ledger.allowances_mut().set_disk(store.condition.max_bytes, store.condition.bytes);
             let saved = crate::keeper::Saved {
@@ -348,7 +353,7 @@ impl Core {
             | Command::More { .. }
             | Command::Listen { .. }
             | Command::CatchUp
-            | Command::Sweep
+            | Command::ConfirmStart
             | Command::Confirm(_)
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),

@@ -32,6 +32,7 @@ pub enum Shelf {
     Lineage = b'e',
     /// The rest of the key is a topic's id.
     Watchers = b'w',
+    Bells = b'b',
     /// Only release 0.4.0 wrote these, and a start removes them.
     Voided = b'v',
     Senders = b's',

@@ -5,7 +5,7 @@
 //! because its time is up. Other senders go on, with cursors that name what they have passed ([`recall`]).
 //!
 //! Subscriptions pass through here, and it needs of the parts below only their cursors,
-//! [`Command::History`], [`Command::Sweep`] and [`Command::Confirm`].
+//! [`Command::History`], [`Command::CatchUp`] and [`Command::Confirm`].
 
 mod given;
 mod held;
@@ -92,7 +92,7 @@ impl Order {
                     self.streams.insert(call, Box::new(stream));
                 }
             }
-            Command::More { .. } | Command::CatchUp => {
+            Command::More { .. } | Command::CatchUp | Command::ConfirmStart => {
                 if let Some(stream) = self.streams.get_mut(&call) {
                     return stream.on_command(now, &mut self.shared, command);
                 }

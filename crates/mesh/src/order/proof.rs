@@ -168,7 +168,7 @@ impl Reading {
                 ))
             }
             None => {
-                shared.actions.push_back(Action::Command(stream.call, Command::Sweep));
+                shared.actions.push_back(Action::Command(stream.call, Command::CatchUp));
                 Kind::Sweep
             }
         };

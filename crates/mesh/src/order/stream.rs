@@ -209,19 +209,21 @@ impl Stream {
         self.reply(shared, Reply::Subscribed(Ok(self.cursor(shared).into())));
     }
 
-    /// Takes [`Command::CatchUp`] or [`Command::More`], and gives it back if it is for the parts below.
+    /// Takes a command to catch up, or [`Command::More`], and gives it back if it is for the parts below.
     pub fn on_command(
         &mut self,
         now: Instant,
         shared: &mut Shared,
         command: Command,
     ) -> Option<Command> {
-        if let Command::CatchUp = command {
+        if let Command::CatchUp | Command::ConfirmStart = command {
             self.catch_up = Some(CatchUp { deadline: now + DEADLINE, through: None });
             if let Some(Hold { held, .. }) = self.hold.as_deref_mut() {
                 held.update(|it| it.due = it.due.min(it.settled));
             }
-            return Some(command);
+            // One answer must do for its own read too.
+            let is_sweeping = self.hold.as_ref().is_some_and(|it| it.reading.is_sweeping());
+            return Some(if is_sweeping { Command::CatchUp } else { command });
         }
         self.paced = self.paced.and(Some(now));
         if self.paced.is_some() && self.hold.as_ref().is_some_and(|it| it.is_heavy()) {

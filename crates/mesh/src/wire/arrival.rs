@@ -17,6 +17,12 @@ pub fn original(arrival: Stamp) -> Stamp {
     if Came::of(arrival) == Came::Backdated { arrival - ARRIVAL_SPREAD } else { arrival }
 }
 
+/// Stands for the arrival of a message that is only known to have come by `time`. An arrival's last bits say how it
+/// came and which try it was, so these say a first try: any retry after it then [counts](store::is_new_try).
+pub fn came_by(time: Stamp) -> Stamp {
+    Stamp(time.0 - time.0 % 8)
+}
+
 /// The earliest that a message with this arrival was published, unless that failed.
 pub fn published_since(arrival: Stamp) -> Stamp {
     match Came::of(arrival) {

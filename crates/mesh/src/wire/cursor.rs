@@ -98,6 +98,13 @@ pub struct Frontier {
     pub(crate) marks: Marks,
 }
 
+impl Frontier {
+    /// Where a lap is that has yet to take its marks.
+    pub(crate) fn start() -> Self {
+        Self { through: Key::MIN, marks: Marks::default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the cursor is malformed or from another topic; pass one back exactly as it was given")]
 pub struct CursorError;

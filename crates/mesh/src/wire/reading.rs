@@ -158,7 +158,7 @@ pub struct Finding {
     /// For those that were located by an [echo](store::is_echo): the last arrival that is none.
     #[serde(default)]
     pub unechoed: Vec<(Key, Stamp)>,
-    /// Its new arrivals [say](store::retry_of) which are retries.
+    /// Always set. A reader of release 0.5.0 heeds [retries' marks](store::retry_of) only then.
     #[serde(default)]
     pub marks_retries: bool,
 }

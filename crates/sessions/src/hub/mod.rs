@@ -112,7 +112,7 @@ struct Feed {
 /// Fresh subscribers that do not listen yet, since the feed may have older messages to come.
 #[derive(Default)]
 struct Newcomers {
-    /// Those that came before the core was asked to catch up, and the rest.
+    /// Those that came before the core was asked to subscribe or to catch up, and the rest.
     due: Subscribers,
     later: Subscribers,
 }
@@ -145,8 +145,10 @@ impl Hub {
     ) -> u64 {
         let (state, source) = (&mut *self.state.lock(), Source::Fresh(kind));
         let mut known = state.topics.get(&topic.id()).into_iter().flat_map(|it| &it.feeds);
-        let (number, feed) = match known.find(|it| state.feeds[it].source == source) {
-            Some(number) => (*number, state.feeds.get_mut(number).expect("it was just found")),
+        let shared = known.find(|it| state.feeds[it].source == source).copied();
+        let is_first = shared.is_none();
+        let (number, feed) = match shared {
+            Some(number) => (number, state.feeds.get_mut(&number).expect("it was just found")),
             None => {
                 let (number, feed) = state.add(topic, source, &self.tails);
                 let topic = topic.clone();
@@ -169,7 +171,8 @@ impl Hub {
             return number;
         }
         let is_idle = feed.newcomers.is_none() && feed.tail.end().is_some();
-        enrol(&mut feed.newcomers.get_or_insert_default().later, listener, mailbox, 0);
+        let Newcomers { due, later } = &mut **feed.newcomers.get_or_insert_default();
+        enrol(if is_first { due } else { later }, listener, mailbox, 0);
         if is_idle {
             self.catch_up(number, feed);
         }
@@ -287,7 +290,7 @@ impl Hub {
                 Item::Reply(Reply::Subscribed(Ok(cursor))) => {
                     feed.tell(|| Reply::Subscribed(Ok(cursor.clone())));
                     if feed.tail.end().is_none() {
-                        self.catch_up(number, feed);
+                        self.switch.submit([(self.line.call(number), Command::ConfirmStart)]);
                     }
                     feed.tail.push(now, Cause::Announced, *cursor);
                     touched.push(number);

@@ -8,7 +8,7 @@ mod named;
 mod partial;
 mod patience;
 mod progress;
-mod repeats;
+pub mod repeats;
 mod strays;
 mod undated;
 mod unsure;

@@ -1,5 +1,6 @@
 //! Live streams, when messages come late and when their trees break.
 
+mod between_tries;
 mod callbacks;
 mod feeds;
 mod fresh;

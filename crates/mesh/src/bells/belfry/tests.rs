@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use base::Set;
 
 use super::*;
+use crate::bells::watermark::Watermark;
 use crate::wire::bell::{Bell, EVERY_TOPIC};
 
 const SMALL: Room =
@@ -32,7 +33,7 @@ struct Rig {
 impl Rig {
     fn new(room: Room) -> Self {
         let (now, log, queries, bells) = Default::default();
-        let belfry = Belfry::with_room(room, Stamp(0), 0);
+        let belfry = Belfry::with_room(room, None, 0);
         Self { belfry, now, log, clock: Stamp(1 << 40), queries, bells }
     }
 
@@ -137,7 +138,11 @@ fn no_arrival_goes_unrung_whatever_is_lost_evicted_or_restarted() {
                 }
                 8..25 if !is_calm => _ = last.insert(topic, rig.publish(topic)),
                 25 if !is_calm && rng.u8(..4) == 0 => {
-                    rig.belfry = Belfry::with_room(SMALL, rig.clock, rng.u64(..1 << 62));
+                    rig.belfry = Belfry::with_room(
+                        SMALL,
+                        Some(Watermark::new(Instant(0), rig.clock, None).since),
+                        rng.u64(..1 << 62),
+                    );
                     rig.queries.clear();
                 }
                 26..50 => rig.read(!is_calm && rng.u8(..10) == 0),

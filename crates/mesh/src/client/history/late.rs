@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use base::{Key, Map, NodeId, Set, Stamp};
-use store::{REARRIVAL, follows_copy, is_another_try, retry_of};
+use store::{REARRIVAL, is_echo, is_new_try, retry_of};
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original, published_since};
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks};
@@ -32,8 +32,6 @@ pub struct Late {
     vouched: Map<Key, NodeId>,
     /// Those that the cursor's digest stands for.
     claimed: Set<Key>,
-    /// The keepers of that round that [mark retries](Finding::marks_retries).
-    marking: Vec<NodeId>,
     sound: Vec<NodeId>,
     /// They may keep the page waiting, so they are asked last, and only of likely repeats.
     doubted: Vec<NodeId>,
@@ -55,8 +53,7 @@ impl Late {
             }
         }
         let (vouched, claimed, awaited) = Default::default();
-        let marking = findings.iter().filter(|it| it.1.marks_retries).map(|it| it.0).collect();
-        Self { listed, vouched, claimed, marking, sound, doubted, awaited }
+        Self { listed, vouched, claimed, sound, doubted, awaited }
     }
 
     pub fn leave_out(&mut self, keys: &Set<Key>) {
@@ -147,13 +144,17 @@ impl Late {
     pub fn take_claimed(&mut self, Cursor { marks, through, .. }: &Cursor) -> Set<Key> {
         let is_read = |key: &Key, listed: &mut Vec<(NodeId, Stamp)>| {
             let is_claimed = self.claimed.contains(key);
-            let is_old_first_try = |&(by, at): &(NodeId, Stamp)| {
-                self.marking.contains(&by) && retry_of(at) == 0 && at <= marks.covered()
+            let is_old_first_try =
+                |&(_, at): &(NodeId, Stamp)| retry_of(at) == 0 && at <= marks.covered();
+            // The cursor has passed some try, and none came before the first.
+            let is_first_try =
+                |at| retry_of(at) == 0 && !is_echo(at) && at - marks.newest() <= REARRIVAL;
+            let may_be_retry = |&(by, at): &(NodeId, Stamp)| {
+                is_unread_publish(marks, by, at) && !(is_claimed && is_first_try(at))
             };
             let is_seconded = is_claimed || key == through && listed.iter().all(is_old_first_try);
             let is_read = is_seconded && self.vouched.contains_key(key)
-                || (is_claimed || key == through)
-                    && !listed.iter().any(|it| is_unread_publish(marks, it.0, it.1));
+                || (is_claimed || key == through) && !listed.iter().any(may_be_retry);
             is_read.then(|| self.vouched.swap_remove(key)).is_some()
         };
         self.listed.extract_if(.., is_read).map(|it| it.0).collect()
@@ -173,10 +174,7 @@ impl Late {
         let Some(listed) = self.listed.get(&key) else { return false };
         let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
         let is_later_try = |&(by, at): &(NodeId, Stamp)| {
-            is_unread_publish(marks, by, at)
-                && (at - arrived > REARRIVAL
-                    || follows_copy(arrived, at)
-                    || self.marking.contains(&by) && is_another_try(arrived, at))
+            is_unread_publish(marks, by, at) && is_new_try(arrived, at)
         };
         Came::of(arrived) != Came::Backdated
             && !listed.iter().any(is_later_try)
@@ -207,14 +205,13 @@ fn is_unread_publish(marks: &Marks, keeper: NodeId, arrived: Stamp) -> bool {
     Came::of(arrived) == Came::Published && Some(arrived) > marks.get(keeper)
 }
 
-/// When each late message was last published, by any keeper's word.
-pub fn published(findings: &[(NodeId, Finding)]) -> Map<Key, Stamp> {
-    let mut latest = Map::<Key, Stamp>::default();
+/// When each late message was last published, by each keeper's word. The latest may be a failed try that came late.
+pub fn published(findings: &[(NodeId, Finding)]) -> Map<Key, Vec<Stamp>> {
+    let mut all = Map::<Key, Vec<_>>::default();
     for &(key, arrived) in findings.iter().flat_map(|it| &it.1.late) {
-        let known = latest.entry(key).or_default();
-        *known = published_since(arrived).max(*known);
+        all.entry(key).or_default().push(published_since(arrived));
     }
-    latest
+    all
 }
 
 /// Whether no listed arrival came more than `span` after `time`.

@@ -80,7 +80,7 @@ impl Reader {
 }
 
 /// What a stream knows of a message.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Memory {
     None,
     Had,

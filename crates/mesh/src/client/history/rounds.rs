@@ -106,6 +106,12 @@ impl Paging {
         matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. })
     }
 
+    /// Whether it owes all beyond its cursor's key that was acknowledged before it was asked for. A lap that an
+    /// earlier page began does not show that. A stream only needs to get there in the end.
+    fn must_be_current(&self) -> bool {
+        matches!(self.reader, Reader::User { ticket: None, .. }) && !self.wide
+    }
+
     fn room(&self) -> usize {
         self.limit - self.messages.len()
     }
@@ -215,7 +221,7 @@ impl Paging {
             if rewind.is_to_start {
                 self.from.through = Key::MIN;
             }
-            self.at = Frontier { through: Key::MIN, marks: Marks::default() };
+            self.at = Frontier::start();
             return Step::Scan;
         }
         // Where every keeper was to send records, a bare key is a lie.
@@ -236,12 +242,13 @@ impl Paging {
                 return self.next_lap();
             }
             // Beyond the cursor's key, nothing could bring back a message that was passed over.
-            if self.at.marks.are_broken() {
-                self.current = false;
+            self.current &= !self.at.marks.are_broken();
+            if self.at.marks.are_broken() || !self.current && self.must_be_current() {
                 merged.more &= merged.entries.last().is_none_or(|entry| entry.0 < passed);
                 merged.entries.retain(|entry| entry.0 <= passed);
             }
-        } else if self.messages.is_empty() && self.bytes == 0 {
+        } else if self.direction == Direction::Newer || self.messages.is_empty() && self.bytes == 0
+        {
             let onward = self.direction == Direction::Newer;
             self.at.marks = if onward { read.following(&self.from.marks) } else { read };
             self.current = true;
@@ -262,7 +269,10 @@ impl Paging {
         let may_be_retried = is_published_anew(findings, &self.from.marks, passed);
         let stale = if self.complete { Set::default() } else { stale(findings, &self.from.marks) };
         let published = published(findings);
-        let memory = |key| given(key, published.get(&key).copied().unwrap_or_default());
+        let memory = |key| {
+            let tries = published.get(&key).into_iter().flatten();
+            tries.map(|at| given(key, *at)).max().unwrap_or_else(|| given(key, Stamp(0)))
+        };
         let had = |key| {
             key <= passed
                 && match memory(key) {
@@ -361,6 +371,12 @@ impl Paging {
 
     /// Adds a round's messages to the page, once it has all their records.
     fn take_records(&mut self, mut round: Round) -> Step {
+        let next = round.merged.entries.first().filter(|_| self.direction == Direction::Newer);
+        if next.zip(self.messages.last()).is_some_and(|(next, last)| next.0 <= last.key) {
+            // Its second lap has met a message that belongs before those of its first.
+            self.at = Frontier::start();
+            return Step::Finish { more: true };
+        }
         let new = round.merged.entries.len();
         self.skipped |= new < round.found;
         self.listed += round.found;
@@ -462,10 +478,12 @@ impl Paging {
         }
     }
 
-    /// Ends a lap that cannot show that nothing more has come. The next would break a page's order.
+    /// Ends a lap that cannot show that nothing more has come. The next may break a page's order.
     fn next_lap(&mut self) -> Step {
         (self.listing, self.spacing) = (None, None);
-        if !self.messages.is_empty() || self.is_brief() {
+        let is_whole = !self.at.marks.are_broken() && self.at.through >= self.from.through;
+        let may_go_on = self.messages.is_empty() || is_whole && self.must_be_current();
+        if !may_go_on || self.is_brief() {
             return Step::Finish { more: true };
         }
         // A keeper can break any lap that takes a second round, and so leave it all to be listed again.
@@ -473,9 +491,10 @@ impl Paging {
         if self.at.marks.are_broken() && listed >= self.room() {
             self.listing = Some((2 * listed).min(Read::most_keys(MAX_ANSWER)));
         }
-        (self.from, self.bytes) = (self.cursor(), 0);
+        self.from = self.cursor();
+        self.bytes *= usize::from(!self.messages.is_empty());
         (self.from.lap, self.lone) = (None, self.lone.emptied());
-        self.at = Frontier { through: Key::MIN, marks: Marks::default() };
+        self.at = Frontier::start();
         self.scan_more()
     }
 
@@ -534,7 +553,8 @@ impl Paging {
             Direction::Newer => {
                 let before =
                     messages.first().map_or(at.through, |first| cursor::previous(first.key));
-                ((before != Key::MIN).then(|| boundary(before)), cursor)
+                let older = Cursor::new(self.topic.id(), before, cursor.front().1.clone());
+                ((before != Key::MIN).then_some(older), cursor)
             }
         };
         newer.at_end |= complete && (self.latest || self.direction == Direction::Newer && !more);

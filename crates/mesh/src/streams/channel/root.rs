@@ -183,7 +183,7 @@ impl Channel {
             _ => return Vec::new(),
         };
         let sent = |print| batch.deliveries.iter().any(|it| Print::of(it.record.key()) == print);
-        let news = report.after(since).filter(|&it| self.branch.recent.is_news_to_root(it));
+        let news = report.after(since).filter(|&it| self.branch.recent.is_news(it));
         news.map(|it| it.1).filter(|&print| !sent(print)).collect()
     }
 
@@ -195,24 +195,16 @@ impl Channel {
         let others = self.sources.iter().filter(|it| it.started && it.link != link).count();
         root.has_gap |= root.begun && report.from > since && others < GROUP - 1;
         for (arrived, print) in report.after(since) {
-            // A witness of 0.4.0 marks no retries.
-            let is_retry = |first| link == LOCAL && store::is_another_try(first, arrived);
-            let is_news = recent.is_news_to_root((arrived, print))
-                || recent.first(print).is_some_and(is_retry);
-            let first = recent.add(print, arrived, Some(report.keeper));
+            let (is_news, new) = (recent.is_news((arrived, print)), recent.passed(print).is_none());
             let mut records = batch.deliveries.iter().map(|delivery| &delivery.record);
             let record =
                 records.find(|it| Print::of(it.key()) == print && it.topic() == self.topic);
-            let record = record.filter(|_| is_news).cloned();
-            // One that follows a copy stays news until some witness brings it.
-            if record.is_some() || is_news && !root.begun {
-                recent.renew(print, arrived);
+            match is_news && (record.is_some() || !root.begun) {
+                true => recent.pass(print, arrived, Some(report.keeper)),
+                false => recent.list(print, arrived, Some(report.keeper)),
             }
-            parcels.extend(record.map(|record| Parcel {
-                record,
-                new: first.is_none(),
-                bill: None,
-            }));
+            let record = record.filter(|_| is_news).cloned();
+            parcels.extend(record.map(|record| Parcel { record, new, bill: None }));
         }
         root.marks.set(report.keeper, report.to);
         root.retired.retain(|&name| name != report.keeper);

@@ -1,7 +1,5 @@
 //! The upper half of a channel: taking a source's items, and checking whose word they are.
 
-use std::time::Duration;
-
 use base::{NodeId, Refusal, Set, Stamp};
 
 use super::branch::Filled;
@@ -12,6 +10,7 @@ use crate::machine::LinkId;
 use crate::streams::billing::Parcel;
 use crate::streams::host::Cx;
 use crate::streams::sink::Inbox;
+use crate::wire::arrival::came_by;
 use crate::wire::cursor::{Marks, Name};
 use crate::wire::frame::{
     Batch, Delivery, Frame, Item, MAX_ARRIVALS, MAX_RELAYS, MAX_REPORTS, MAX_START_REPORTS,
@@ -124,7 +123,7 @@ impl Channel {
         self.check_start(cx, &start, !has_sinks)?;
         self.branch.advance(cx.host.now().wall, &start.reports, start.through);
         let parcels = self.receive(cx, std::mem::take(&mut start.deliveries))?;
-        self.branch.recent.add_passed(&start, Duration::ZERO);
+        self.branch.recent.add_passed(&start);
         let mut retired: Vec<_> = self.branch.marks().iter().map(|it| it.0).collect();
         retired.retain(|&keeper| start.reports.iter().all(|it| it.keeper != keeper));
         self.branch.keep(cx, self.topic, (&start.reports, &retired), &parcels);
@@ -169,11 +168,11 @@ impl Channel {
         {
             return Err(Refusal::Invalid);
         }
-        let arrived = reports.last().map_or(Stamp(0), |report| report.to);
+        let arrived = reports.last().map_or(Stamp(0), |report| came_by(report.to));
         let keeper = reports.last().map(|report| report.keeper);
         let parcels = self.receive(cx, deliveries)?;
         for parcel in &parcels {
-            self.branch.recent.add(Print::of(parcel.record.key()), arrived, keeper);
+            self.branch.recent.pass(Print::of(parcel.record.key()), arrived, keeper);
         }
         // The last usually lists just these messages.
         let is_noted = reports.last().is_some_and(|it| it.arrivals.len() == parcels.len());

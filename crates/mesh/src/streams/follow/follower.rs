@@ -10,7 +10,7 @@ use super::tally::{Gap, Opened, Tally};
 use super::watch::{GRACE, QUICKEST_CHECK, Verdict, WITNESS_PATIENCE, Watch, longest_interval};
 use super::witnessed::{Clock, Confirmation};
 use super::{Handover, Manner, Queue};
-use crate::api::{CURRENT, Call, DEADLINE, Notice, Page, Reply};
+use crate::api::{Call, DEADLINE, Notice, Page, Reply};
 use crate::client::Cut;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -72,9 +72,9 @@ pub struct Follower {
     moved: Instant,
     pub fed: Option<Instant>,
     pub suspicion: Option<Box<Suspicion>>,
-    /// Until then it counts as [caught up](crate::Command::CatchUp), having just heard from the keepers.
-    pub current_until: Instant,
-    /// By when it must say that it is, or else [`Instant::MAX`].
+    /// It has no feed to thank for its first cursor, so nothing from before it is still to come.
+    pub began_by_reading: bool,
+    /// By when it must say that it has [caught up](crate::Command::CatchUp), or else [`Instant::MAX`].
     awaited: Instant,
     pub clock: Clock,
     pub confirmation: Option<Box<Confirmation>>,
@@ -137,7 +137,7 @@ impl Follower {
             moved: cx.now,
             fed: None,
             suspicion: None,
-            current_until: Instant(0),
+            began_by_reading: false,
             awaited: Instant::MAX,
             clock: Clock::default(),
             confirmation: None,
@@ -229,8 +229,6 @@ impl Follower {
         }
         if matches!(self.stage, Stage::Waiting { .. }) {
             self.stage = Stage::Live;
-            let age = start.reports.iter().map(|report| start.clock - report.to).min();
-            self.current_until = cx.now + CURRENT.saturating_sub(age.unwrap_or(CURRENT));
         }
         self.answer(cx, cursor);
         self.watch.on_start(cx.now);
@@ -262,7 +260,6 @@ impl Follower {
                 tally.on_live(arrived, cx.host.now().wall);
             }
             if tally.take(cx.now, batch, false).is_ok() {
-                self.current_until = cx.now + CURRENT;
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor.marks) {
                     let (arrived, due) = (Stamp::MAX, cx.now);
                     self.suspect(Lack { print: None, arrived, due, is_certain: false });
@@ -280,14 +277,10 @@ impl Follower {
         self.give(cx)
     }
 
-    /// A source that says nothing may be cut off, so only a read shows that nothing is missing.
-    pub fn catch_up(&mut self, cx: &mut Cx, queue: &mut Queue, must_sweep: bool) {
+    /// A source may be cut off or behind, so only a read shows that nothing is missing.
+    pub fn catch_up(&mut self, cx: &mut Cx, queue: &mut Queue) {
         // Its answer is that to a confirmation too.
-        let must_sweep = self.confirmation.take().is_some() || must_sweep;
-        self.awaited = cx.now + DEADLINE;
-        if self.is_live() && cx.now < self.current_until && !must_sweep {
-            return self.end_wait(cx, Ok(()));
-        }
+        (self.confirmation, self.awaited) = (None, cx.now + DEADLINE);
         self.sweep(cx.now, queue, Cause::Check, true);
         if let Stage::Sweeping(sweep) = &mut self.stage {
             sweep.prolong();
@@ -297,6 +290,10 @@ impl Follower {
 
     pub fn is_awaited(&self) -> bool {
         self.awaited < Instant::MAX
+    }
+
+    pub fn owes_answer(&self) -> bool {
+        self.is_awaited() || self.confirmation.is_some()
     }
 
     fn end_wait(&mut self, cx: &mut Cx, outcome: Outcome) {
@@ -414,8 +411,7 @@ impl Follower {
         suspicion.on_read(cx.now);
         self.sweep(cx.now, queue, if is_certain { Cause::Move } else { Cause::Check }, !is_certain);
         if let (Stage::Sweeping(sweep), false) = (&mut self.stage, is_certain) {
-            sweep.sought =
-                lacks.iter().map(|it| it.print).collect::<Option<_>>().unwrap_or_default();
+            sweep.sought = lacks;
         }
         true
     }
@@ -464,17 +460,21 @@ impl Follower {
         // Without a feed, no report has shown that nothing came meanwhile.
         let is_behind = cause == Cause::Absence || sweep.large || self.is_quiet;
         // History can repeat what is long forgotten, which is no reason to end a sound stream. But
-        // the first whole page after unsure ones may bring what a liar hid.
+        // the first whole page after unsure ones may bring what a liar hid, and one that is dropped
+        // proves nothing to those who wait.
         let is_clear = |page: &Page| {
             self.watch.is_unsure && page.complete
+                || self.awaited < Instant::MAX
                 || !page.messages.iter().any(|message| tally.is_unsure(message))
         };
         if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
             && let Some(cursor) = sweep.before.take()
         {
             tally.cursor = cursor;
+            let (sought, due) = (std::mem::take(&mut sweep.sought), cx.now);
+            sought.into_iter().for_each(|lack| _ = self.suspect(Lack { due, ..lack }));
             self.go_live(cx, queue)?;
-            self.end_wait(cx, page.map(drop));
+            page.err().into_iter().for_each(|reason| self.end_wait(cx, Err(reason)));
             return Ok(());
         }
         let (page, is_last) = match page {

@@ -179,12 +179,19 @@ impl Followers {
         cx.out.reply(call, Reply::Subscribed(Err(reason)));
     }
 
-    pub fn catch_up(&mut self, cx: &mut Cx, call: Call, must_sweep: bool) {
+    pub fn catch_up(&mut self, cx: &mut Cx, call: Call) {
         self.wishes.extend(self.all.get(&call).map(|it| Wish::Hurry(it.topic.id())));
         self.update(cx, call, |cx, follower, queue| {
-            follower.catch_up(cx, queue, must_sweep);
+            follower.catch_up(cx, queue);
             Ok(())
         });
+    }
+
+    pub fn confirm_start(&mut self, cx: &mut Cx, call: Call) {
+        match self.all.get(&call).filter(|it| it.began_by_reading && !it.owes_answer()) {
+            Some(_) => cx.out.reply(call, Reply::CaughtUp(Ok(()))),
+            None => self.catch_up(cx, call),
+        }
     }
 
     pub fn confirm(&mut self, cx: &mut Cx, call: Call, through: Instant) {

@@ -8,7 +8,7 @@ use super::follower::{Follower, Outcome, Stage};
 use super::sweep::{Cause, Turn};
 use super::tally::Tally;
 use super::{Followers, Queue, Wish};
-use crate::api::{CURRENT, Call, Page};
+use crate::api::{Call, Page};
 use crate::client::Answer;
 use crate::streams::host::Cx;
 use crate::streams::quiet::Wake;
@@ -160,9 +160,11 @@ impl Follower {
         let salt = cx.host.rng().u32(..);
         self.tally = Some(Tally::begin_at(page.newer.clone(), salt, self.may_repeat));
         self.answer(cx, page.newer);
-        match std::mem::replace(&mut self.stage, Stage::Live) {
-            Stage::Opening { is_rung: true, .. } => self.sweep(cx.now, queue, Cause::Move, true),
-            _ => self.current_until = cx.now + CURRENT,
+        self.began_by_reading = true;
+        if let Stage::Opening { is_rung: true, .. } =
+            std::mem::replace(&mut self.stage, Stage::Live)
+        {
+            self.sweep(cx.now, queue, Cause::Move, true);
         }
         self.tell(cx, self.hindrance());
         Ok(())

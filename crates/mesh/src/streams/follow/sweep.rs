@@ -5,6 +5,7 @@ use std::time::Duration;
 use base::{Backoff, Instant, Key, Message, Now, Refusal};
 
 use super::rung::Owed;
+use super::suspicion::Lack;
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
 use crate::client::Cut;
@@ -74,7 +75,7 @@ pub struct Sweep {
     /// What a new source started with. The keepers that were read may lack some of it.
     pub listed: Vec<Report>,
     /// The messages that it is reading for, on a tip.
-    pub sought: Vec<Print>,
+    pub sought: Vec<Lack>,
     pub owed: Owed,
     /// Where a check began, to go on from if it is given up.
     pub before: Option<Cursor>,
@@ -107,7 +108,8 @@ impl Sweep {
 
     /// Whether its source was only slow.
     pub fn is_answered_by(&self, batch: &Opened) -> bool {
-        !self.sought.is_empty() && self.sought.iter().all(|it| batch.messages.contains_key(it))
+        let has = |lack: &Lack| lack.print.is_some_and(|it| batch.messages.contains_key(&it));
+        !self.sought.is_empty() && self.sought.iter().all(has)
     }
 
     /// More may have been missed since it began.
@@ -217,7 +219,6 @@ impl Sweep {
     pub fn finish(self, now: Instant, tally: &mut Tally) -> bool {
         let is_short = tally.lacks_any(&self.listed);
         for batch in &self.held {
-            tally.give_overtaken(now, batch);
             _ = tally.take(now, batch, true);
         }
         tally.given.join();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Set, Stamp};
 use membership::Group;
-use store::{REARRIVAL, is_another_try, is_echo, retry_of};
+use store::{REARRIVAL, is_echo, is_new_try};
 
 use super::suspicion::Lack;
 use crate::api::{Event, Reply};
@@ -17,7 +17,7 @@ use crate::client::{Memory, Outset, read_quorum};
 use crate::streams::feed::REACH;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
-use crate::wire::arrival::ARRIVAL_SPREAD;
+use crate::wire::arrival::{ARRIVAL_SPREAD, Came, came_by};
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks, Name, Panel};
 use crate::wire::frame::{MAX_ARRIVALS, Position, Print, Report, Start};
 
@@ -25,10 +25,6 @@ use crate::wire::frame::{MAX_ARRIVALS, Position, Print, Report, Start};
 const MOMENT: Duration = Duration::from_secs(6);
 /// Marks that cover this much more than a message's arrival at one keeper cover those at the others.
 const SETTLED: Duration = Duration::from_secs(13);
-
-/// Of a message that went by before a stream began, a publish that arrives this long after that counts as a
-/// retry, though it is not marked as one. The stream is not told how much earlier the first try came.
-const IN_FLIGHT: Duration = Duration::from_secs(1);
 
 /// A batch whose records have been opened.
 #[derive(Clone)]
@@ -52,8 +48,6 @@ pub struct Tally {
     pub cursor: Cursor,
     had: Recent,
     pub outset: Option<Box<Outset>>,
-    /// The arrival clock as it began, if it was told what had gone by.
-    began: Stamp,
     /// The cursor may take marks from there, since all those keepers are still in the group.
     has_first_keepers: bool,
     panel: Panel,
@@ -76,7 +70,6 @@ impl Tally {
             cursor,
             had,
             outset,
-            began: Stamp::MAX,
             has_first_keepers: false,
             panel,
             joining,
@@ -94,8 +87,8 @@ impl Tally {
         let cursor = Cursor::new(start.topic, start.through, marks);
         let mut tally = Self::begin_at(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
-        tally.had.add_passed(start, REARRIVAL - IN_FLIGHT);
-        (tally.cursor.lone, tally.began) = (tally.had.lone, start.clock);
+        tally.had.add_passed(start);
+        tally.cursor.lone = tally.had.lone;
         tally
     }
 
@@ -229,12 +222,9 @@ impl Tally {
 
     /// What it knows of a message that a keeper says was last `published` then.
     pub fn recall(&self, key: Key, published: Stamp) -> Memory {
-        let long_ago = || self.paged.max(self.cursor.marks.covered() - REARRIVAL);
-        let is_owed = || published > self.began && retry_of(published) != 0 && !self.given.has(key);
-        match self.had.first(Print::of(key)).or_else(|| self.given.has(key).then(long_ago)) {
-            Some(first) if published - first > REARRIVAL || is_owed() => Memory::Retried,
-            // Its sender cannot know of an echo, and so does not wait after one.
-            Some(first) if is_echo(first) && is_another_try(first, published) => Memory::Retried,
+        let long_ago = || self.paged.max(came_by(self.cursor.marks.covered() - REARRIVAL));
+        match self.had.passed(Print::of(key)).or_else(|| self.given.has(key).then(long_ago)) {
+            Some(last) if is_new_try(last, published) => Memory::Retried,
             Some(_) => Memory::Had,
             None => Memory::None,
         }
@@ -242,14 +232,14 @@ impl Tally {
 
     /// Whether it has had what it lacked, or the keepers' reports have left that behind.
     pub fn has_made_up(&self, lack: &Lack) -> bool {
-        lack.print.is_some_and(|print| self.had.has(print))
+        lack.print.is_some_and(|print| !self.had.lacks((lack.arrived, print)))
             || self.cursor.marks.covered() - lack.arrived > SETTLED
     }
 
     /// Whether `reports` list a message that lies ahead of the cursor, and has not been had.
     pub fn lacks_any(&self, reports: &[Report]) -> bool {
         let unread = |report: &Report| {
-            report.after(self.cursor.marks.since(report.keeper)).any(|it| !self.had.has(it.1))
+            report.after(self.cursor.marks.since(report.keeper)).any(|it| self.had.lacks(it))
         };
         reports.iter().any(unread)
     }
@@ -346,25 +336,6 @@ impl Tally {
         Ok(())
     }
 
-    /// Gives the retries in `batch` that a page has left out, taking them for tries that went by before the
-    /// stream began. The root has sent them, and only it knows when those came.
-    pub fn give_overtaken(&mut self, now: Instant, batch: &Opened) {
-        for Report { keeper, arrivals, .. } in &batch.reports {
-            let since = self.cursor.marks.since(*keeper);
-            for &(arrived, print) in arrivals.iter().filter(|it| it.0 <= since) {
-                let outset = self.outset.as_deref();
-                if let Some(Some(message)) = batch.messages.get(&print)
-                    && outset.is_some()
-                    && Outset::is_publish_since(outset, *keeper, arrived)
-                    && self.had.has(print)
-                    && self.given.judge(message) == Novelty::New
-                {
-                    self.give_out_of_turn(now, message, arrived);
-                }
-            }
-        }
-    }
-
     /// History is about to be read, and `keepers` have reported this far. If one of them cannot be
     /// read, its next reports still follow on.
     pub fn expect(&mut self, keepers: &Marks) {
@@ -397,8 +368,7 @@ impl Tally {
         for &(arrived, print) in &report.arrivals {
             self.had.confirm(print, report.keeper);
             if let Some(message) = messages.get(&print) {
-                self.had.add(print, arrived, None);
-                message.iter().for_each(|message| self.give_live(now, message));
+                self.take_arrival(now, (arrived, print), None, message.as_ref());
             }
         }
         let since = self.cursor.marks.since(report.keeper);
@@ -444,12 +414,10 @@ impl Tally {
             let message = messages.get(&print);
             if gap.is_none() {
                 self.advance(report.keeper, since, arrived);
-                self.had.add(print, arrived, Some(report.keeper));
-            } else if message.is_some() {
-                self.had.add(print, arrived, None);
             }
-            if let Some(message) = message {
-                message.iter().for_each(|message| self.give_live(now, message));
+            if gap.is_none() || message.is_some() {
+                let keeper = gap.is_none().then_some(report.keeper);
+                self.take_arrival(now, (arrived, print), keeper, message.and_then(Option::as_ref));
             }
         }
         if gap.is_none() && report.to > since {
@@ -457,6 +425,26 @@ impl Tally {
             self.cursor.lone = self.had.lone;
         }
         Ok(())
+    }
+
+    /// Gives the message that has come with an arrival, unless the user has had that try, as from a read
+    /// which has overtaken the feed.
+    fn take_arrival(
+        &mut self,
+        now: Instant,
+        (arrived, print): (Stamp, Print),
+        keeper: Option<Name>,
+        message: Option<&Message>,
+    ) {
+        let is_news = self.had.is_news((arrived, print));
+        let message = message.filter(|it| is_news || !self.given.has(it.key));
+        // A copy or an echo that is left out must not make a retry before it seem given.
+        let is_try = Came::of(arrived) == Came::Published && !is_echo(arrived);
+        match message.is_some() || is_news && is_try {
+            true => self.had.pass(print, arrived, keeper),
+            false => self.had.list(print, arrived, keeper),
+        }
+        message.into_iter().for_each(|message| self.give_live(now, message));
     }
 
     fn give_live(&mut self, now: Instant, message: &Message) {
@@ -467,7 +455,7 @@ impl Tally {
 
     /// Gives a message without moving the cursor.
     pub fn give_out_of_turn(&mut self, now: Instant, message: &Message, arrived: Stamp) {
-        self.had.add(Print::of(message.key), arrived, None);
+        self.had.pass(Print::of(message.key), came_by(arrived), None);
         self.give(now, message);
     }
 
@@ -483,10 +471,11 @@ impl Tally {
         page: impl Iterator<Item = (Message, Cursor)>,
         (newer, lately): (Cursor, Key),
     ) {
-        let read: Stamp = newer.front().1.newest();
+        let read = came_by(newer.front().1.newest());
         for (message, cursor) in page {
-            if message.key > lately {
-                self.had.add(Print::of(message.key), read, None);
+            let print = Print::of(message.key);
+            if message.key > lately || self.had.has(print) {
+                self.had.pass(print, read, None);
             } else {
                 self.paged = self.paged.max(read);
             }
@@ -512,9 +501,6 @@ impl Tally {
 
     fn admit(&mut self, now: Instant, event: Event) {
         let novelty = self.given.admit(now, &event.message);
-        if novelty == Novelty::Repeat {
-            self.had.renew(Print::of(event.message.key), event.cursor.front().1.newest());
-        }
         self.is_too_late |= novelty == Novelty::Unsure && !self.may_repeat;
         self.events.extend(self.given.reply(novelty, event).filter(|_| !self.is_too_late));
     }
@@ -523,6 +509,7 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use base::{NodeId, Signature, TopicId};
+    use store::retry_of;
 
     use super::*;
 

@@ -61,7 +61,7 @@ pub struct Confirmation {
 impl Follower {
     pub fn confirm(&mut self, cx: &mut Cx, queue: &mut Queue, through: Instant) {
         if self.is_awaited() {
-            return self.catch_up(cx, queue, true);
+            return self.catch_up(cx, queue);
         }
         let (due, deadline) = (cx.now.max(through + SKEW + SETTLING), cx.now + DEADLINE);
         self.confirmation = Some(Confirmation { through, due, inquiries: 0, deadline }.into());
@@ -81,7 +81,7 @@ impl Follower {
             || is_due && it.inquiries >= INQUIRIES.0 && cx.may_check(self.source)
         {
             self.checked = cx.now;
-            self.catch_up(cx, queue, true);
+            self.catch_up(cx, queue);
         } else {
             if is_due {
                 (it.due, it.inquiries) = (cx.now + PAUSE, it.inquiries + u8::from(is_live));

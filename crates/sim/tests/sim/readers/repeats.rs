@@ -156,7 +156,7 @@ fn a_witness_whose_marks_lie_ahead_hides_no_expiry_from_a_reader_whose_clock_is_
 }
 
 /// While it is set, requests to store wait as in a long queue.
-struct Queueing(Arc<AtomicBool>, Vec<Input>);
+pub struct Queueing(pub Arc<AtomicBool>, pub Vec<Input>);
 
 impl Filter for Queueing {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {

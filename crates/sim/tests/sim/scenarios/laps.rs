@@ -239,3 +239,37 @@ fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
 fn a_lap_of_two_among_four_that_loses_a_keeper_passes_nothing_over_for_good() {
     lose_a_keeper_in_a_lap(4);
 }
+
+/// The reader's cursor lies among late messages. A third comes meanwhile if `is_overtaken`, and sorts before those.
+#[test]
+fn a_page_that_ends_an_earlier_pages_lap_has_all_that_was_acknowledged_since() {
+    for is_overtaken in [false, true] {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, began) = (world.relays()[0], world.relays()[1], world.now());
+        let publish = |world: &mut World, ms| {
+            let record = world.seal(writer, began + SECOND * ms / 1000, &topic(0), b"m");
+            let call = world.command(writer, Command::Publish(record.clone()));
+            assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+            record.id()
+        };
+        publish(&mut world, 10);
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 9).unwrap().newer;
+        let [late, later, first, third] = [2, 3, 21, 23].map(|ms| publish(&mut world, ms));
+        let mut read = |world: &mut World, limit| {
+            world.run_for(10 * SECOND);
+            let page = world.page(reader, &topic(0), Start::After(cursor.clone()), limit).unwrap();
+            cursor = Cursor::decode(&page.newer.encode(), topic(0).id()).unwrap();
+            (ids(&page.messages), page.more)
+        };
+        assert_eq!(read(&mut world, 1), (vec![late], true));
+        let second = publish(&mut world, 22);
+        if is_overtaken {
+            let earliest = publish(&mut world, 1);
+            assert_eq!(read(&mut world, 9), (vec![later], true));
+            assert_eq!(read(&mut world, 9), (vec![earliest, first, second, third], false));
+        } else {
+            assert_eq!(read(&mut world, 9), (vec![later, first, second, third], false));
+        }
+        assert_eq!(read(&mut world, 9), (vec![], false));
+    }
+}

@@ -1,6 +1,12 @@
 //! Those who join a shared stream get nothing from before they came.
 
-use mesh::{Call, Command, Input, Reply};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use base::{Instant, Now};
+use checker::adversary::{Filter, Pass, filter};
+use mesh::frame::Item;
+use mesh::{Call, Command, Core, Frame, Input, Reply};
 use sim::{Blocks, Node, SHARED, World};
 
 use super::callbacks::keepers;
@@ -106,4 +112,63 @@ fn a_shared_stream_takes_no_echo_for_a_retry() {
         chat(&mut world, &[writer], 60);
         assert_eq!(old_repeats(&mut world), 0, "home {rank}");
     }
+}
+
+/// Keeps all that feeds bring for three seconds.
+struct Lagging(VecDeque<(Instant, Input)>);
+
+impl Filter for Lagging {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::Frame { frame: Frame::Item { item: Item::Batch(_), .. }, .. } => {
+                self.0.push_back((now.instant + 3 * SECOND, input))
+            }
+            _ => pass.inward(input),
+        }
+        while let Some((_, input)) = self.0.pop_front_if(|it| it.0 <= now.instant) {
+            pass.inward(input);
+        }
+    }
+}
+
+#[test]
+fn one_who_joins_a_busy_feed_that_is_behind_gets_nothing_from_before() {
+    for is_shared in [true, false] {
+        let mut world = World::new(lossy(1, 5, 2));
+        let (writer, reader) = (world.relays()[0], world.relays()[1]);
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Lagging(VecDeque::new()));
+        world.set_build(reader, Arc::new(build));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        match is_shared {
+            true => share(&mut world, reader),
+            false => _ = world.subscribe(reader, &topic(0), None).unwrap(),
+        }
+        for _ in 0..40 {
+            world.publish(writer, &topic(0), b"old").unwrap();
+            world.run_for(SECOND / 20);
+        }
+        (!is_shared).then(|| share(&mut world, reader));
+        catch_up(&mut world, reader).unwrap();
+        world.run_for(30 * SECOND);
+        let is_given = |it: &Reply| matches!(it, Reply::Event(_) | Reply::Again { .. });
+        let old =
+            world.replies().iter().filter(|it| it.call == CALL && is_given(&it.reply)).count();
+        assert_eq!(old, 0, "shared: {is_shared}");
+    }
+}
+
+#[test]
+fn a_new_stream_gives_nothing_that_was_stamped_while_all_clocks_were_fast() {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    world.nodes().for_each(|node| world.set_clock(node, 2 * 3_600_000));
+    world.run_for(10 * SECOND);
+    (0..5).for_each(|_| _ = world.publish(writer, &topic(0), b"old").unwrap());
+    world.nodes().for_each(|node| world.set_clock(node, 0));
+    world.run_for(30 * SECOND);
+    share(&mut world, reader);
+    catch_up(&mut world, reader).unwrap();
+    world.run_for(3 * SECOND);
+    assert_eq!(catch_up(&mut world, reader), Ok(0));
 }

@@ -402,3 +402,36 @@ fn a_node_that_restarts_reads_each_quiet_topic_once_and_is_rung_again_whatever_i
         }
     }
 }
+
+/// Each power cut of all keepers puts their arrival clock ahead, and so does a wall clock that steps.
+#[test]
+fn keepers_that_restart_ring_for_a_cut_off_listener_however_far_their_clock_has_leapt() {
+    for (power_cuts, step_ms) in [(4, 0), (1, 2 * 3_600_000)] {
+        let (mut world, reader, writer, _) = counting(lean(lossy(1, 5, 2)));
+        // Among so many it is not checked meanwhile.
+        (1000..1200).for_each(|n| _ = world.subscribe(reader, &topic(n), None).unwrap());
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        world.run_for(20 * SECOND);
+        let cut = world.partition(&[reader], Blocks::Both);
+        let (id, _) = world.publish(writer, &topic(0), b"missed").unwrap();
+        world.nodes().for_each(|node| world.set_clock(node, step_ms));
+        for _ in 0..power_cuts {
+            world.run_for(3 * SECOND);
+            for number in 1..20 {
+                while world.publish(writer, &topic(number), b"other").is_err() {
+                    world.run_for(SECOND);
+                }
+            }
+            world.stores().into_iter().for_each(|store| world.power_cut(store));
+            world.stores().into_iter().for_each(|store| world.start(store));
+        }
+        world.run_for(5 * SECOND);
+        world.heal(cut);
+        world.run_for(MINUTE);
+        assert_eq!(
+            heard(&mut world, stream),
+            [id],
+            "{power_cuts} power cuts, a step of {step_ms} ms"
+        );
+    }
+}
