@@ -343,7 +343,7 @@ pub(crate) struct Standing {
     /// What it knows of the asker, and of the span's other keepers, past and present.
     pub lives: Vec<(NodeId, Known)>,
     pub cleared: Vec<(Span, Absence)>,
-    /// Only keepers of 0.4.0 read it: for how long a failed try may lie on a disk that they cannot ask.
+    /// Empty and unread. It keeps the place of the fields after it.
     #[serde(default)]
     pub away: Vec<(Whose, Duration)>,
     /// `None` from release 0.3.0, and from a store that has forgotten the span.

@@ -1,7 +1,5 @@
 //! One span of the ring that this store keeps, or has yet to hand over.
 
-use std::time::Duration;
-
 use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use crate::absent::Absence;
@@ -14,7 +12,7 @@ use crate::generation::Generation;
 use crate::heirs;
 use crate::losers::Losers;
 use crate::losses::Recheck;
-use crate::memory::{Disk, Epoch, Heritage, Memory, Whose};
+use crate::memory::{Disk, Epoch, Heritage, Memory};
 use crate::merge::{Memo, Merge};
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
@@ -191,7 +189,7 @@ impl Share {
             unheard: self.memory.unheard.clone(),
             forebears: self.memory.forebears.clone(),
             heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
-            away: vec![(Whose::Other(cx.me), Duration::from_secs(15 * 60))],
+            away: Vec::new(),
             losers: Some(Losers::known(cx, &self.memory)),
             fenced: cx.absent.fenced_in(self.memory.epoch.span),
             recorded: Some(recorded_in_history(cx, &self.memory)),

@@ -185,7 +185,7 @@ fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
     });
 }
 
-/// So it is beside keepers of release 0.4.0, which cannot ring.
+/// So it is on nodes that follow few topics.
 #[test]
 #[should_panic(expected = "it is still mending")]
 fn an_overload_ends_after_a_pause_though_every_stream_has_a_feed() {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use base::{Identity, Instant, Map, NodeId, Record, Stamp, TopicId, codec};
 use hashlink::LruCache;
 use ledger::Ledger;
-use membership::{Abilities, Directory};
+use membership::Directory;
 use store::{Direction, Query, StoreError};
 
 use self::belfry::Belfry;
@@ -42,16 +42,6 @@ const BELL_BYTES: usize = 64;
 /// How soon a listener must watch again.
 pub fn renewal(retention: Duration) -> Duration {
     (LIFE / 2).min(retention / 4)
-}
-
-/// Whether the node `me` can count on bells for `topic`. That can end with any change of the directory.
-/// No store need have room for a stranger's link, so only a member can.
-pub fn can_ring(directory: &Directory, me: &NodeId, is_member: bool, topic: TopicId) -> bool {
-    let all_can = |position| directory.all_can(directory.group(position), Abilities::BELLS);
-    is_member
-        && !directory.is_empty()
-        && all_can(topic.prefix())
-        && all_can(directory.position_of(me))
 }
 
 /// What it needs of the rest of the node.

@@ -5,7 +5,6 @@
 //! and after a change of address. Through one of the node's own entries it is two.
 
 use base::NodeId;
-use membership::Abilities;
 
 use super::Context;
 use crate::link::Link;
@@ -94,5 +93,5 @@ fn relays(cx: &Context, id: LinkId, link: &Link) -> bool {
 }
 
 fn carries(cx: &Context, link: &Link) -> bool {
-    link.software.shares(Abilities::BELLS) && !cx.links.is_spared(link)
+    !cx.links.is_spared(link)
 }

@@ -42,8 +42,6 @@ pub struct Strays {
     carried: Bucket,
     /// The keys of notes that are to be taken off the disk.
     stale: Vec<Vec<u8>>,
-    /// Since the last tick, for [a publish that was refused](Chapters::handle_lack_of_terms).
-    has_looked_up: bool,
 }
 
 /// Where a publish was sent.
@@ -140,15 +138,6 @@ impl Chapters {
         Some(strays.all[&call].note())
     }
 
-    /// This keeper cannot tell whether a chapter of `topic` is open. Anybody can bring that about, so it
-    /// reads one topic's contents in a tick.
-    pub fn handle_lack_of_terms(&mut self, now: Instant, topic: TopicId) {
-        if !std::mem::replace(&mut self.writes.strays.has_looked_up, true) {
-            self.book(now, topic);
-            self.update(now, Call::NOBODY, topic);
-        }
-    }
-
     pub(super) fn seek_strays(&mut self, now: Instant, me: NodeId) {
         if let Some(topic) = self.writes.strays.tick(now, me, &mut self.calls) {
             self.book(now, topic);
@@ -200,7 +189,6 @@ impl Strays {
 
     /// Returns a topic whose contents it needs. That is answered by [`Self::on_updated`].
     fn tick(&mut self, now: Instant, me: NodeId, calls: &mut Calls) -> Option<TopicId> {
-        self.has_looked_up = false;
         self.all.shrink_to(2 * self.all.len());
         for key in std::mem::take(&mut self.stale) {
             calls.push(Action::SaveStray(key, None));

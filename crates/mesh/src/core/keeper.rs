@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Identity, NodeId, Record, Refusal, TopicId};
+use base::{Identity, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger, Payer, Standing, Usage};
 use membership::Directory;
 use store::{Answer, Condition, DiskFault, Query, StoreError, Synced};
@@ -10,12 +10,10 @@ use store::{Answer, Condition, DiskFault, Query, StoreError, Synced};
 use super::Core;
 use super::saved::Shelf;
 use crate::api::{Call, Reply};
-use crate::chapters::Chapters;
 use crate::keeper::{Action, Caller, Host};
 use crate::link::Links;
 use crate::machine::{LinkId, Output};
 use crate::transfer::{Served, Service, Transfer};
-use crate::wire::chapter::{Leases, Terms};
 use crate::wire::frame::{Frame, KeeperNote, Work};
 use crate::wire::proof::{KeyCache, SharedKey};
 
@@ -27,7 +25,6 @@ struct Surroundings<'a> {
     ledger: &'a Ledger,
     transfer: &'a Transfer,
     directory: &'a Directory,
-    chapters: &'a Chapters,
 }
 
 impl Host for Surroundings<'_> {
@@ -45,10 +42,6 @@ impl Host for Surroundings<'_> {
 
     fn lane(&self, topic: TopicId) -> Lane {
         self.transfer.lane(topic)
-    }
-
-    fn terms(&self, record: &Record) -> Option<Terms> {
-        self.chapters.terms(record)
     }
 
     fn is_store(&self, node: &NodeId) -> bool {
@@ -93,9 +86,6 @@ impl Core {
             Action::Alarm(alarm) => {
                 let (chapters, cx) = self.chapters();
                 chapters.handle_alarm(&cx, alarm)
-            }
-            Action::LacksTerms(topic) => {
-                self.chapters.handle_lack_of_terms(self.now.instant, topic)
             }
             Action::FirstPointer => self.streams_on_regrouping(),
             Action::Answered { caller, result } => match caller {
@@ -169,9 +159,8 @@ impl Core {
             let (owner, slot) = (service.owner, service.leg.slot);
             return self.on_served(Served { owner, slot, result: Err(Refusal::StaleView) });
         };
-        let (directory, chapters) = (self.gossip.directory(), &self.chapters);
-        let mut host =
-            Surroundings { identity, keys, links, ledger, transfer, directory, chapters };
+        let directory = self.gossip.directory();
+        let mut host = Surroundings { identity, keys, links, ledger, transfer, directory };
         keeper.serve(*now, &mut host, &service, queued);
     }
 

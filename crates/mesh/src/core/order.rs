@@ -1,7 +1,5 @@
 //! Passes subscriptions and pages through the part that keeps their senders' order. Its replies wait in no queue.
 
-use membership::Abilities;
-
 use super::Core;
 use crate::api::{Call, Command, Reply};
 use crate::order::Action;
@@ -28,11 +26,8 @@ impl Core {
         }
     }
 
-    /// Stores stand for all nodes, since no list has the others.
     pub(super) fn order_tick(&mut self) {
-        let directory = self.gossip.directory();
-        let able = |bit| directory.stores_by_ability().get(&bit) == Some(&directory.len());
-        self.order.tick(self.now, Abilities::CURSORS_AHEAD.bits().all(able), self.is_strained());
+        self.order.tick(self.now, self.is_strained());
     }
 
     fn order_flush(&mut self) {

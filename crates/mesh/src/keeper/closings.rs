@@ -1,11 +1,11 @@
 //! A chapter takes publishes only while its keeper knows it to be open, since readers leave it for good.
 //!
-//! An origin sends the chapter's terms along, which its id vouches for. One of release 0.4.0 does not.
+//! An origin sends the chapter's terms along, which its id vouches for.
 
 use base::{Now, Record, Refusal, Stamp, TopicId};
 use hashlink::LruCache;
 
-use super::{Action, Host, Keeper};
+use super::Keeper;
 use crate::wire::bundle::Bundle;
 use crate::wire::chapter::{MARGIN, is_prompt};
 
@@ -26,27 +26,23 @@ impl Keeper {
         self.closings.0.peek(&chapter).copied()
     }
 
-    /// Takes a `record` of `bundle` that is for a chapter. A closed one is full, which sends any origin home.
+    /// Takes a `record` of `bundle` that is for a chapter. One that may be closed is full, which sends any origin home.
     pub(super) fn admit_to_chapter(
         &mut self,
         now: Now,
-        host: &impl Host,
         (bundle, record): (&Bundle, &Record),
     ) -> Result<(), Refusal> {
         let chapter = record.topic();
         let topic = || record.out_of_chapter().map(|it| it.topic());
         let closes = self.closings.0.get(&chapter).copied().or_else(|| {
             let sent = bundle.terms().filter(|it| topic().is_some_and(|id| it.id(id) == chapter));
-            let closes = sent.or_else(|| host.terms(record))?.closes;
+            let closes = sent?.closes;
             self.closings.0.insert(chapter, closes);
             Some(closes)
         });
         match closes {
             Some(closes) if self.writes.clock(now.instant) + MARGIN > closes => Err(Refusal::Full),
-            None if !is_prompt(record, now.wall) => {
-                self.actions.push_back(Action::LacksTerms(topic().ok_or(Refusal::Invalid)?));
-                Err(Refusal::CatchingUp)
-            }
+            None if !is_prompt(record, now.wall) => Err(Refusal::Full),
             _ => Ok(()),
         }
     }

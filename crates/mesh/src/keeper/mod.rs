@@ -80,8 +80,6 @@ pub enum Action {
     },
     /// A topic should go on in a new chapter.
     Alarm(Alarm),
-    /// A publish was refused, since nobody has said when its chapter of this topic closes.
-    LacksTerms(TopicId),
     /// [`Keeper::has_chapters`] has become true of some topic.
     FirstPointer,
     /// The answer to [`Keeper::query`].

@@ -17,7 +17,6 @@ use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service, Wrote};
 use crate::wire::bundle::Bundle;
-use crate::wire::chapter::Terms;
 use crate::wire::frame::{Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
 
@@ -34,8 +33,6 @@ pub trait Host {
     fn lane(&self, topic: TopicId) -> Lane;
     fn is_store(&self, node: &NodeId) -> bool;
     fn is_keeper(&self, node: &NodeId, topic: TopicId) -> bool;
-    /// Those of the chapter that `record` is in, if this node has read them.
-    fn terms(&self, record: &Record) -> Option<Terms>;
 }
 
 /// A leg whose lock we could open.
@@ -115,7 +112,7 @@ impl Keeper {
                 return self.look_for_untimely(now, host, duty, bundle);
             }
             if record.topic().is_chapter() {
-                self.admit_to_chapter(now, host, (bundle, record))?;
+                self.admit_to_chapter(now, (bundle, record))?;
             }
             if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {
                 self.weigh(now, record, true);

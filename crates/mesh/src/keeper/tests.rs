@@ -37,10 +37,6 @@ impl Host for Origin {
         Lane::Ordinary
     }
 
-    fn terms(&self, _: &Record) -> Option<crate::wire::chapter::Terms> {
-        None
-    }
-
     fn is_store(&self, _: &NodeId) -> bool {
         false
     }

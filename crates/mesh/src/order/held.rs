@@ -87,11 +87,10 @@ impl Held {
     }
 
     /// The cursor of one who has had all that has gone, from a stream that is at `place`.
-    pub fn cursor(&self, place: &Cursor, may_name: bool) -> Cursor {
+    pub fn cursor(&self, place: &Cursor) -> Cursor {
         let Some((first, entry)) = self.first() else { return place.clone() };
         let place = self.entries.range(self.top + 1..).next().map_or(place, |it| &it.1.before);
-        let passed = if may_name { self.passed.clone() } else { self.passed.unnamed() };
-        entry.before.with_ahead(place, passed, self.top.saturating_sub(first) + 1)
+        entry.before.with_ahead(place, self.passed.clone(), self.top.saturating_sub(first) + 1)
     }
 
     /// The key of the last [old](Look::OLD) one that follows `entry` in its line with no long pause, or else its own.

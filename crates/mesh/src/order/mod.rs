@@ -57,8 +57,6 @@ struct Shared {
     weight: usize,
     /// This node's own requests are queueing.
     is_strained: bool,
-    /// No store runs release 0.4.0. So cursors may name what they have passed, which that cannot read.
-    may_name: bool,
     /// This node's clock at the last tick.
     wall: Stamp,
 }
@@ -164,9 +162,9 @@ impl Order {
         }
     }
 
-    pub fn tick(&mut self, now: Now, may_name: bool, is_strained: bool) {
+    pub fn tick(&mut self, now: Now, is_strained: bool) {
         self.shared.is_strained = is_strained;
-        (self.shared.wall, self.shared.may_name) = (now.wall, may_name);
+        self.shared.wall = now.wall;
         self.shared.given.tick(now.instant);
     }
 

@@ -71,6 +71,8 @@ pub struct Reading {
     probes: usize,
     /// Its last read was a look.
     has_looked: bool,
+    /// Its probes keep finding that something is to come first, which only the backlog can bring.
+    pub needs_backlog: bool,
 }
 
 /// Of the stream that is to read.
@@ -127,9 +129,14 @@ impl Reading {
         // The first that came goes first, so even a reader that stays only for a moment gets on.
         // But one probe can serve all the lines that have been dated.
         let spares_probe = |it: &Entry| stream.is_slow && (it.opened.is_some() || it.lap.is_some());
-        let undated =
-            due.iter().find(|it| it.looks == Look::OLD && (it.settled > now || spares_probe(it)));
-        let first = undated.or(due.first()).expect("one is due");
+        // A look serves one line, so many senders use up the budget. Probes then take every other turn.
+        let is_probes_turn = self.has_looked && reads.left(now, READS) < 2.0;
+        let settled = due.iter().find(|it| is_probes_turn && it.settled <= now);
+        let undated = due
+            .iter()
+            .find(|it| it.looks == Look::OLD && (it.settled > now || spares_probe(it)))
+            .filter(|_| settled.is_none());
+        let first = undated.or(settled).or(due.first()).expect("one is due");
         // Within a lap a probe may list what has been given, and the message's age then tells more.
         let is_worth_a_look = undated.is_some()
             || first.settled > now
@@ -163,7 +170,7 @@ impl Reading {
             }
             None if stream.is_paced || stream.may_be_behind && self.probes < PROBES.len() => {
                 Kind::Probe(ask(
-                    Start::After(stream.place.clone().afresh()),
+                    Start::After(stream.place.clone().afresh_up_to(first.message.key)),
                     PROBES[self.probes.min(1)],
                 ))
             }
@@ -206,6 +213,7 @@ impl Reading {
         let is_whole = page.is_some_and(|page| take_probe(held, began, page));
         let has_proved = held.unclear().all(|it| it.settled > began);
         self.probes *= usize::from(!has_proved);
+        self.needs_backlog = page.is_some() && self.probes >= PROBES.len();
         self.conclude(now, has_proved || self.probes == 1);
         is_whole.then_some(began)
     }
@@ -300,4 +308,58 @@ fn is_burst_among(message: &Message, stored: &Map<Name, &Message>) -> bool {
     let mut burst = std::iter::successors(earlier(&message), earlier).take(stored.len());
     // Several may have the stamp of the first that was under way.
     burst.any(|it| it.key.sent_at < message.key.sent_at - span || !is_open(it))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{MessageId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn looks_for_many_senders_leave_a_turn_for_the_probe_that_serves_all() {
+        let (now, topic) = (Instant(0) + DEADLINE, Topic::new("t").expect("it is short"));
+        let place = Cursor::at(topic.id(), Key::first_at(Stamp(0)));
+        let mut held = Held::new(0);
+        for sender in 1..=100 {
+            let message = Message {
+                key: Key { sent_at: Stamp(sender.into()), id: MessageId([sender; 16]) },
+                origin: NodeId([sender; 32]),
+                sender: String::new(),
+                payload: <_>::default(),
+                verified: true,
+                predecessor: Some(Predecessor::new(None, Standing::Answered(Duration::ZERO))),
+            };
+            let entry = Entry {
+                message,
+                before: place.clone(),
+                is_accounted: true,
+                latest: sender.into(),
+                came: now,
+                settled: now,
+                opened: None,
+                lap: Some(Stamp(0)),
+                due: now,
+                looks: Look::OLD,
+                is_proven: false,
+            };
+            held.add(entry.latest, entry);
+        }
+        let (mut reading, mut shared, mut reads) = <(Reading, Shared, Bucket)>::default();
+        let nothing = Page { more: false, ..Page::empty(place.clone()) };
+        for _ in 0..READS.burst as usize {
+            let stream = Situation {
+                call: Call { session: 0, number: 0 },
+                topic: &topic,
+                place: &place,
+                is_paced: false,
+                may_be_behind: true,
+                is_live: false,
+                is_slow: true,
+            };
+            reading.begin(now, &mut shared, &mut reads, &held, stream);
+            reading.on_page((now, Stamp(0)), &mut held, Some(&nothing));
+        }
+        assert_eq!(held.unclear().count(), 0, "the rest wait 2 s each");
+    }
 }

@@ -14,7 +14,6 @@ use super::proof::{GRACE, Look, Reading, Situation};
 use super::recall::Recall;
 use super::{Action, Shared};
 use crate::api::{Call, Command, DEADLINE, Event, Notice, Page, Reply};
-use crate::wire::chapter;
 use crate::wire::cursor::Cursor;
 
 /// As a backlog begins, all senders wait so long for the read that shows a predecessor to lie before the stream.
@@ -206,7 +205,7 @@ impl Stream {
     }
 
     fn answer(&mut self, shared: &mut Shared) {
-        self.reply(shared, Reply::Subscribed(Ok(self.cursor(shared).into())));
+        self.reply(shared, Reply::Subscribed(Ok(self.cursor().into())));
     }
 
     /// Takes a command to catch up, or [`Command::More`], and gives it back if it is for the parts below.
@@ -226,7 +225,9 @@ impl Stream {
             return Some(if is_sweeping { Command::CatchUp } else { command });
         }
         self.paced = self.paced.and(Some(now));
-        if self.paced.is_some() && self.hold.as_ref().is_some_and(|it| it.is_heavy()) {
+        // Where no read can end that wait, it goes on: to what it lacks, or else to its limit.
+        let waits = |it: &mut Hold| it.is_heavy() && !std::mem::take(&mut it.reading.needs_backlog);
+        if self.paced.is_some() && self.hold.as_deref_mut().is_some_and(waits) {
             self.on_page(now, shared, Box::new(Page::empty(self.place.clone()?)));
             self.advance(now, shared);
             return None;
@@ -237,7 +238,7 @@ impl Stream {
     /// What it holds is still owed by every cursor that it has given.
     pub fn end(mut self, shared: &mut Shared) {
         if let Some(mut page) = self.hold.as_mut().and_then(|it| it.page.take()) {
-            page.newer = self.cursor(shared);
+            page.newer = self.cursor();
             self.reply(shared, Reply::Page(Ok(page)));
         } else if let (Some(Debt::Sought(_, Some(_))), Some(_)) = (self.debt.as_deref(), self.paced)
         {
@@ -321,7 +322,7 @@ impl Stream {
 
     /// Gives `event` back if it can go at once.
     fn take(&mut self, now: Instant, shared: &mut Shared, event: Event) -> Option<Event> {
-        let (Event { mut message, cursor }, number) = (event, self.numbering.on_come());
+        let (Event { message, cursor }, number) = (event, self.numbering.on_come());
         let before = self.place.replace(cursor.clone()).expect("it has a cursor before a message");
         if self.hold.as_mut().is_some_and(|it| it.held.renumber(&message, number))
             || matches!(self.debt.as_deref(), Some(Debt::Found { ids, .. }) if ids.contains(&message.key.id))
@@ -329,12 +330,6 @@ impl Stream {
             return None;
         }
         let is_backlog = self.paced.is_some() || self.whole.is_none() && !cursor.is_at_end();
-        if message.predecessor.is_none()
-            && !shared.may_name
-            && cursor.bookmark.as_ref().is_some_and(|it| !is_backlog || it.doubted.is_some())
-        {
-            message.predecessor = if_carried(shared.wall - message.key.sent_at);
-        }
         let mut entry = self.entry(now, shared, (number, message), before, Some(&cursor));
         if self.hold.is_none() && entry.is_proven {
             shared.given.add(now, self.number, &entry.message);
@@ -447,7 +442,7 @@ impl Stream {
             return;
         }
         self.numbering.on_gone(number);
-        let event = Event { message, cursor: self.cursor(shared) }.into();
+        let event = Event { message, cursor: self.cursor() }.into();
         self.reply(shared, Reply::Again { event, since });
     }
 
@@ -593,6 +588,8 @@ impl Stream {
             self.timer = next.max(now);
             shared.timers.set(self.timer, self.call);
         }
+        // What it holds has a read under way or due, unless it only waits for its user to ask for a page.
+        debug_assert!(first.is_none() || self.timer <= now + 2 * DEADLINE || self.paced.is_some());
     }
 
     fn release(&mut self, now: Instant, shared: &mut Shared) {
@@ -606,8 +603,7 @@ impl Stream {
         }
         let (mut page, weight) = (hold.page.take(), hold.held.weight);
         while let Some(entry) = self.hold.as_mut().and_then(|it| it.held.pop()) {
-            let (Entry { message, latest, is_accounted, .. }, mut cursor) =
-                (entry, self.cursor(shared));
+            let (Entry { message, latest, is_accounted, .. }, mut cursor) = (entry, self.cursor());
             shared.given.add(now, self.number, &message);
             self.numbering.on_gone(latest);
             cursor.lone.has_lapsed |= !is_accounted;
@@ -624,30 +620,20 @@ impl Stream {
         }
         shared.weight -= weight - self.hold.as_ref().map_or(0, |it| it.held.weight);
         if let Some(mut page) = page {
-            page.newer = self.cursor(shared);
+            page.newer = self.cursor();
             self.reply(shared, Reply::Page(Ok(page)));
         }
     }
 
     /// That of a user who has had all that it has given.
-    fn cursor(&self, shared: &Shared) -> Cursor {
+    fn cursor(&self) -> Cursor {
         let place = self.place.as_ref().expect("it has been answered, or brought a cursor");
-        self.hold
-            .as_ref()
-            .map_or_else(|| place.clone(), |it| it.held.cursor(place, shared.may_name))
+        self.hold.as_ref().map_or_else(|| place.clone(), |it| it.held.cursor(place))
     }
 
     fn reply(&self, shared: &mut Shared, reply: Reply) {
         shared.actions.push_back(Action::Reply(self.call, reply));
     }
-}
-
-/// What a message of this `age` may follow, which has no envelope. A keeper of release 0.4.0 takes that off
-/// when it carries one home from a closed chapter.
-fn if_carried(age: Duration) -> Option<Predecessor> {
-    let standing =
-        if age < DEADLINE { Standing::UNTOLD } else { Standing::Answered(Duration::ZERO) };
-    (age >= chapter::GRACE).then(|| Predecessor::new(None, standing).after_waiting(age))
 }
 
 fn is_sure(cursor: &Cursor) -> bool {

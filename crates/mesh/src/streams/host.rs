@@ -73,8 +73,6 @@ pub trait Host {
     fn cell_stores(&self) -> &Set<NodeId>;
     /// Whether the topic's keepers can ring this node.
     fn can_ring(&self, topic: TopicId) -> bool;
-    /// Whether the neighbour and the topic's keepers are of a release that answers a sink's prompt poll.
-    fn answers_inquiries(&self, link: LinkId, topic: TopicId) -> bool;
     /// The groups of this node's cell, if there are other cells.
     fn cell_groups(&self) -> Vec<&Group>;
     fn group_at(&self, position: u64) -> Option<&Group>;

@@ -354,7 +354,10 @@ impl Streams {
                 return Some(action);
             }
             if !self.step(host) && !self.shared.out.send_prompt_receipts() {
-                let frame = self.shared.out.to_self.pop_front()?;
+                let Some(frame) = self.shared.out.to_self.pop_front() else {
+                    debug_assert!(self.followers.are_tended(|topic| self.channels.is_live(topic)));
+                    return None;
+                };
                 self.handle_frame(host, LOCAL, frame);
             }
         }

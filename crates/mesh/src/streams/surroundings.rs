@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Now, Refusal, Set, TopicId};
 use ledger::{Lane, Price};
-use membership::{Abilities, Group, View};
+use membership::{Group, View};
 
 use super::host::{Host, Log};
 use super::room::Room;
@@ -166,15 +166,10 @@ impl Host for Surroundings<'_> {
     }
 
     fn can_ring(&self, topic: TopicId) -> bool {
-        // A smaller group has cursors that only a read can vet when it grows.
-        self.group(topic).keepers.len() == base::GROUP
-            && crate::bells::can_ring(self.net.directory, &self.id, self.is_member, topic)
-    }
-
-    fn answers_inquiries(&self, link: LinkId, topic: TopicId) -> bool {
-        // They came with the same release.
-        self.net.links.get(link).is_some_and(|it| it.software.shares(Abilities::BELLS))
-            && self.net.directory.all_can(self.group(topic), Abilities::BELLS)
+        // No store need have room for a stranger's link. And a smaller group has cursors that only a read can
+        // vet when it grows.
+        self.is_member
+            && self.group_at(topic.prefix()).is_some_and(|it| it.keepers.len() == base::GROUP)
     }
 
     fn cell_groups(&self) -> Vec<&Group> {
@@ -192,8 +187,7 @@ impl Host for Surroundings<'_> {
     }
 
     fn listeners(&self) -> Vec<LinkId> {
-        let listens =
-            |it: &Link| it.member && it.is_ready() && it.software.shares(Abilities::BELLS);
+        let listens = |it: &Link| it.member && it.is_ready();
         self.net.links.iter().filter(|it| listens(it.1)).map(|it| it.0).collect()
     }
 

@@ -194,6 +194,22 @@ impl Cursor {
         self.bookmark.iter_mut().flat_map(|it| &mut it.named).for_each(|part| part.lap = None);
         Self { lap: None, ..self }
     }
+
+    /// The same, but a lap that has passed `key` stands for the whole. Its next page then lists nothing up to there
+    /// that the lap has given, though it may list much beyond that has been read.
+    pub(crate) fn afresh_up_to(mut self, key: Key) -> Self {
+        let narrow = |part: &mut Self| {
+            if let Some(lap) =
+                part.lap.take().filter(|it| it.through >= key && part.rewind.is_none())
+            {
+                (part.through, part.marks) = (lap.through, lap.marks);
+                (part.at_end, part.lone) = (false, part.lone.emptied());
+            }
+        };
+        self.bookmark.iter_mut().flat_map(|it| &mut it.named).for_each(narrow);
+        narrow(&mut self);
+        self
+    }
 }
 
 impl Bookmark {

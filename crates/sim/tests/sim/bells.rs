@@ -309,38 +309,6 @@ fn a_listener_is_rung_at_a_new_address_at_which_nobody_can_dial_it() {
 }
 
 #[test]
-fn bells_go_round_relays_of_the_last_release() {
-    /// It has no flags, and skips the frame.
-    struct Older;
-    impl Filter for Older {
-        fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
-            assert!(!matches!(input, Input::Frame { frame: Frame::Bell(_), .. }));
-            pass.inward(input);
-        }
-
-        fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
-            if let Output::Send { frame: Frame::Hello(hello), .. } = &mut output {
-                hello.software.abilities = <_>::default();
-            }
-            pass.outward(output);
-        }
-    }
-    let mut net = Net::new(Settings { cells: Some(8), ..lossy(4, 24, 80) }, 0);
-    for node in net.listeners.split_off(8) {
-        net.world.stop(node);
-        net.world
-            .set_build(node, Arc::new(|setup, now| filter(Box::new(Core::new(setup, now)), Older)));
-        net.world.start(node);
-    }
-    net.world.run_for(15 * SECOND);
-    let topics = Vec::from_iter((0..8).map(topic));
-    topics.iter().for_each(|it| net.watch(it));
-    topics.iter().for_each(|it| net.publish(it).unwrap());
-    net.world.run_for(4 * SECOND);
-    assert!(topics.iter().all(|it| net.has_rung(it)));
-}
-
-#[test]
 fn keepers_that_long_lack_a_quorum_ring_all_their_watchers_once_and_those_on_a_small_side_none() {
     for settings in [Settings::default(), with_cells(1), with_cells(2)] {
         let mut net = Net::new(settings, 0);

@@ -109,7 +109,7 @@ impl Paging {
     /// Whether it owes all beyond its cursor's key that was acknowledged before it was asked for. A lap that an
     /// earlier page began does not show that. A stream only needs to get there in the end.
     fn must_be_current(&self) -> bool {
-        matches!(self.reader, Reader::User { ticket: None, .. }) && !self.wide
+        matches!(self.reader, Reader::User { ticket: None, .. }) && !self.wide && self.complete
     }
 
     fn room(&self) -> usize {
@@ -481,8 +481,9 @@ impl Paging {
     /// Ends a lap that cannot show that nothing more has come. The next may break a page's order.
     fn next_lap(&mut self) -> Step {
         (self.listing, self.spacing) = (None, None);
-        let is_whole = !self.at.marks.are_broken() && self.at.through >= self.from.through;
-        let may_go_on = self.messages.is_empty() || is_whole && self.must_be_current();
+        let has_stopped_short =
+            !self.current && !self.at.marks.are_broken() && self.must_be_current();
+        let may_go_on = self.messages.is_empty() || has_stopped_short;
         if !may_go_on || self.is_brief() {
             return Step::Finish { more: true };
         }

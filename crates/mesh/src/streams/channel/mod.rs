@@ -110,6 +110,10 @@ impl Channels {
         self.channels.get(&topic).map(|it| it.branch.marks())
     }
 
+    pub fn is_live(&self, topic: TopicId) -> bool {
+        self.channels.get(&topic).is_some_and(|it| it.branch.is_followed && it.search.is_over())
+    }
+
     pub fn supply(&self, cx: &Cx, topic: TopicId) -> Option<Supply> {
         self.channels.get(&topic).filter(|it| it.branch.is_followed)?.supply(cx)
     }

@@ -85,10 +85,7 @@ impl Channel {
             return self.time_pulse(agenda);
         }
         let source = self.sources.first().filter(|_| self.search.is_over()).map(|it| it.link);
-        if self.root.is_some()
-            || !self.branch.is_active(cx.now)
-            || source.is_some_and(|link| !cx.host.answers_inquiries(link, self.topic))
-        {
+        if self.root.is_some() || !self.branch.is_active(cx.now) {
             return pulse.expect(Instant::MAX);
         }
         pulse.due = cx.now + PATIENCE.0 + PATIENCE.1 * self.branch.depth.into();

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use base::{Instant, Key, Map, Record, Refusal, Set, Stamp, TopicId};
 use membership::View;
-use store::{Answer, Came, Direction, Entry, Had, Query, Scan, StoreError};
+use store::{Answer, Came, Direction, Entry, Had, Query, Scan, StoreError, is_echo};
 
 pub use self::tail::REACH;
 use self::tail::{FEWEST, Stretch, Tail};
@@ -117,6 +117,16 @@ impl Feed {
     fn drop_root(&mut self, taken: &mut Map<LinkId, usize>, link: LinkId, stream: u64) {
         let is_old = |root: &mut Root| root.sink.link == link && root.sink.stream <= stream;
         self.roots.extract_if(.., is_old).for_each(|_| taken[&link] -= 1);
+    }
+
+    /// Takes each message's last arrival after `floor`, as the disk has them. An echo may hide a retry before it,
+    /// so no report speaks for that time.
+    fn reach_back(&mut self, floor: Stamp, arrivals: Vec<(Key, Stamp)>) {
+        let earlier = arrivals.into_iter().filter(|it| it.1 <= self.tail.floor);
+        let floor = earlier.clone().map(|it| it.1).filter(|at| is_echo(*at)).fold(floor, Ord::max);
+        // A copy that was dated back has been acknowledged by others, and is in their reports.
+        let listed = earlier.filter(|it| it.1 > floor && Came::of(it.1) != Came::Backdated);
+        self.tail.extend_back(floor, listed.map(|(key, at)| (at, key)).collect());
     }
 
     fn sign(&self, cx: &Cx, topic: TopicId, (span, arrivals): Stretch) -> Report {
@@ -389,10 +399,10 @@ impl Feeds {
                     self.feeds[&topic].opening = Some(self.ask(topic, Purpose::Tail(floor), query));
                     return;
                 }
-                feed.tail.extend_back(floor, within(floor, until, arrivals));
+                feed.reach_back(floor, arrivals);
             }
             (Purpose::Tail(floor), Ok(Answer::Arrivals { arrivals, more: false })) => {
-                feed.tail.extend_back(floor, within(floor, until, arrivals));
+                feed.reach_back(floor, arrivals);
             }
             // A short tail only makes subscribers read history.
             _ => {}
@@ -461,10 +471,4 @@ fn keys(
 ) -> Query {
     let from = if direction == Direction::Older { Key::MAX } else { Key::MIN };
     Query::Keys(Scan { topic, from, direction, until, had, limit, max_bytes: usize::MAX })
-}
-
-/// A copy that was dated back has been acknowledged by others, and is in their reports.
-fn within(floor: Stamp, until: Stamp, arrivals: Vec<(Key, Stamp)>) -> Vec<(Stamp, Key)> {
-    let counts = |at| floor < at && at <= until && Came::of(at) != Came::Backdated;
-    arrivals.into_iter().filter(|it| counts(it.1)).map(|(key, at)| (at, key)).collect()
 }

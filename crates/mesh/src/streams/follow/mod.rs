@@ -17,7 +17,7 @@ use base::{Bucket, Instant, Key, Map, Now, Rate, Refusal, Stamp, Topic, TopicId}
 
 use self::follower::{Follower, LONG_ABSENCE, Outcome, Stage};
 pub use self::handover::Handover;
-use self::sweep::{Cause, Turn, Way};
+use self::sweep::{Cause, Sweep, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
 use super::Archivist;
@@ -438,6 +438,29 @@ impl Followers {
                 self.archivist.visit(cx.now, &mut tally.given);
             }
         }
+    }
+
+    /// Whether each of the first few followers that knows of a gap is reading, or waits for something that will come:
+    /// its turn, a timer, or the start of a channel that is not `live`.
+    pub fn are_tended(&self, is_live: impl Fn(TopicId) -> bool) -> bool {
+        let Queue { waiting: [urgent, rest], awaited, .. } = &self.queue;
+        self.all.values().take(16).all(|it| {
+            let is_tended = |sweep: &Sweep| match sweep.turn {
+                Turn::Queued { .. } => {
+                    [urgent, rest, awaited].iter().any(|all| all.contains(&it.call))
+                }
+                Turn::Reading(ticket) => self.reading.contains_key(&ticket),
+                Turn::Failed(until) => it.timer <= until,
+                Turn::Parked => it.outage.is_some() || !it.is_quiet && !is_live(it.topic.id()),
+            };
+            it.suspicion.as_ref().is_none_or(|suspicion| it.timer <= suspicion.due())
+                && if let Stage::Sweeping(sweep) = &it.stage { is_tended(sweep) } else { true }
+        })
+    }
+
+    #[cfg(test)]
+    pub fn given(&mut self, call: Call) -> &mut super::Given {
+        &mut self.all[&call].tally.as_mut().expect("it has begun").given
     }
 
     /// A process that has stood still may find new sources before it has missed the old. If its machine

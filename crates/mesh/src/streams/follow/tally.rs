@@ -152,8 +152,8 @@ impl Tally {
         screened
     }
 
-    /// Whether every try that its keeper has had is in `report`, or behind our mark. A feed's first
-    /// report is not so: it comes from the disk, which tells only each message's last arrival.
+    /// Whether every try that its keeper has had is in `report`, or behind our mark. The first
+    /// report of a keeper of release 0.5.0 is not so: it may list an echo in place of a retry before it.
     fn misses_no_try(&self, report: &Report) -> bool {
         let may_be_first =
             report.to - report.from >= REACH || report.arrivals.len() >= MAX_ARRIVALS;

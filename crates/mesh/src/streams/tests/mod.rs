@@ -1,3 +1,4 @@
+mod gaps;
 mod rig;
 mod room;
 

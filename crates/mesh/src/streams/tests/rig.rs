@@ -12,6 +12,7 @@ use membership::{Group, View};
 use store::{Append, MemoryDisk, Store};
 
 use crate::api::{Call, Command, Event, Reply};
+use crate::client::{Answer, Reader};
 use crate::link::Family;
 use crate::machine::LinkId;
 use crate::streams::Streams;
@@ -30,8 +31,12 @@ pub struct Rig {
     /// Every frame so far, with its sender and receiver.
     pub frames: Vec<(usize, usize, Frame)>,
     pub events: Vec<Event>,
-    /// The reads of history that were asked for. None is answered.
+    /// The reads of history that were asked for. None is answered, but by [`Self::answer`].
     pub reads: usize,
+    /// The last one's.
+    pub ticket: u64,
+    /// All but the events.
+    pub replies: Vec<Reply>,
     /// Changes what the relay sends to the reader.
     pub tamper: Box<dyn FnMut(&mut Frame)>,
 }
@@ -107,7 +112,7 @@ impl Rig {
         };
         let nodes = keys.into_iter().enumerate().map(node).collect();
         let (frames, events, tamper) = (Vec::new(), Vec::new(), Box::new(|_: &mut Frame| {}));
-        Self { nodes, topic, frames, events, reads: 0, tamper }
+        Self { nodes, topic, frames, events, reads: 0, ticket: 0, replies: Vec::new(), tamper }
     }
 
     pub fn subscribe(&mut self) {
@@ -123,6 +128,11 @@ impl Rig {
 
     /// Stores a new message on these keepers. Returns it with its arrival.
     pub fn publish(&mut self, keepers: &[usize]) -> (Key, Stamp) {
+        let record = self.seal();
+        (record.key(), self.store(&record, keepers, 0))
+    }
+
+    pub fn seal(&mut self) -> Record {
         self.advance(Duration::from_millis(8));
         let Node { now, ref identity, .. } = self.nodes[READER].1;
         let draft = Draft {
@@ -132,20 +142,33 @@ impl Rig {
             sender: "u",
             payload: b"hi",
         };
-        let record: Record = self.topic.seal(draft, identity).unwrap();
+        self.topic.seal(draft, identity).unwrap()
+    }
+
+    /// Returns its arrival, which is now, but for a `last_byte` that is not zero.
+    pub fn store(&mut self, record: &Record, keepers: &[usize], last_byte: u8) -> Stamp {
+        let now = self.nodes[READER].1.now;
+        let arrived = if last_byte == 0 {
+            now.wall
+        } else {
+            Stamp(now.wall.0 & !0xFF | u64::from(last_byte))
+        };
         for &keeper in keepers {
             let (streams, node) = &mut self.nodes[keeper];
-            let append = Append {
-                record: record.clone(),
-                arrived: now.wall,
-                stored_at: now.wall,
-                copy: false,
-            };
+            let append =
+                Append { record: record.clone(), arrived, stored_at: now.wall, copy: false };
             node.log.append(&[append]).unwrap();
-            streams.handle_stored(now.instant, &record, now.wall);
+            streams.handle_stored(now.instant, record, arrived);
         }
         self.settle();
-        (record.key(), now.wall)
+        arrived
+    }
+
+    /// Answers the reader's last read.
+    pub fn answer(&mut self, page: Answer) {
+        let (streams, node) = &mut self.nodes[READER];
+        streams.handle_page(node, CALL, self.ticket, page);
+        self.settle();
     }
 
     pub fn run(&mut self, seconds: u32) {
@@ -187,7 +210,16 @@ impl Rig {
                 streams.handle_answer(node, ticket, answer);
             }
             Some(Action::Reply(_, Reply::Event(event))) => self.events.push(*event),
-            Some(Action::Read(_) | Action::Widen(_)) => self.reads += 1,
+            Some(Action::Reply(_, reply)) => self.replies.push(reply),
+            Some(Action::Read(read)) => {
+                self.reads += 1;
+                if let Reader::Sweep { sweep: ticket, .. }
+                | Reader::User { ticket: Some(ticket), .. } = read.reader
+                {
+                    self.ticket = ticket;
+                }
+            }
+            Some(Action::Widen(_)) => self.reads += 1,
             Some(_) => {}
             None => return false,
         }
@@ -314,10 +346,6 @@ impl Host for Node {
 
     fn cell_stores(&self) -> &Set<NodeId> {
         &self.cell_stores
-    }
-
-    fn answers_inquiries(&self, _: LinkId, _: TopicId) -> bool {
-        true
     }
 
     fn can_ring(&self, _: TopicId) -> bool {

@@ -100,11 +100,6 @@ impl Passed {
         }
     }
 
-    /// The same set, but nobody can find it.
-    pub fn unnamed(&self) -> Self {
-        Self { runs: Vec::new(), sum: self.sum }
-    }
-
     /// Its messages, each after its predecessor, if all are among the `stored`.
     pub fn find(&self, stored: &[Message]) -> Option<Vec<Message>> {
         let mut stored: Map<_, _> = stored.iter().map(|it| (print(it.key.id), it)).collect();

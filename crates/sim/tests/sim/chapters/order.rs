@@ -1,13 +1,9 @@
 //! A stream keeps the order of a sender whose messages lie in several parts of a topic.
 
-use std::sync::Arc;
+use base::{Key, Map, MessageId};
+use mesh::Call;
+use sim::Node;
 
-use base::{Key, Map, MessageId, Now};
-use checker::adversary::{Filter, Pass, filter};
-use mesh::{Call, Core, Frame, Machine, Output, Setup};
-use sim::{Blocks, Node, Settings, World};
-
-use super::backlogs::chapters;
 use super::{Busy, small_chapters};
 use crate::{SECOND, topic};
 
@@ -67,65 +63,4 @@ fn predecessors_that_do_not_exist_cost_a_read_and_hide_nothing() {
         })
     });
     assert_eq!((late, busy.refused), ([[1, 0]; 2], 0));
-}
-
-/// Spreads no abilities, and so passes for a store of release 0.4.0.
-struct Modest;
-
-impl Filter for Modest {
-    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
-        if !matches!(output, Output::Send { frame: Frame::Gossip(_), .. }) {
-            pass.outward(output);
-        }
-    }
-}
-
-/// A keeper of release 0.4.0 carries it with no envelope. The reader has missed the chapter.
-#[test]
-fn a_message_that_is_carried_home_bare_does_not_overtake_its_senders_last_in_the_chapter() {
-    let mut world = World::new(Settings { stores: 30, ..small_chapters(41) });
-    let stores: Vec<_> = world.stores().into_iter().map(|it| world.setup(it).clone()).collect();
-    let listed = stores
-        .iter()
-        .map(|it| (&*it.identity, it.credential.clone().unwrap(), it.address.unwrap()));
-    let directory = membership::mint::provision(&stores[0].charter, listed);
-    let undeclared = move |setup, now| -> Box<dyn Machine> {
-        Box::new(Core::new(Setup { directory: directory.clone(), ..setup }, now))
-    };
-    world.nodes().for_each(|node| world.set_build(node, Arc::new(undeclared.clone())));
-    let modest = move |setup, now| filter(undeclared(setup, now), Modest);
-    world.set_build(world.stores()[0], Arc::new(modest));
-    world.nodes().for_each(|node| world.start(node));
-    world.settle(60 * SECOND).unwrap();
-    let mut busy = Busy::of(world);
-    let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
-    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
-    busy.publish(20, 20, 300);
-    assert!(!chapters(&mut busy.world, writer).is_empty());
-    busy.run_for(SECOND);
-    busy.events.clear();
-    let cut = busy.world.partition(&[reader], Blocks::Both);
-    let sent = [(); 2].map(|()| {
-        let record = busy.world.seal(writer, busy.world.now(), &topic(0), b"m");
-        busy.send(writer, record.clone());
-        busy.run_for(SECOND);
-        record
-    });
-    busy.run_for(20 * SECOND);
-    let holds = |busy: &mut Busy, node| busy.world.disk(node).messages().contains(&sent[0].id());
-    let holders: Vec<_> =
-        busy.world.stores().into_iter().filter(|it| holds(&mut busy, *it)).collect();
-    holders.iter().for_each(|it| busy.world.pause(*it));
-    // Its node then knows of no chapter and no earlier message, and so sends it home bare.
-    busy.world.stop(writer);
-    busy.world.start(writer);
-    busy.run_for(61 * SECOND);
-    busy.send(writer, sent[1].clone());
-    busy.run_for(SECOND);
-    busy.world.heal(cut);
-    busy.run_for(20 * SECOND);
-    holders.iter().for_each(|it| busy.world.resume(*it));
-    busy.run_for(30 * SECOND);
-    let given: Vec<_> = busy.events[&stream].iter().map(|it| it.message.key).collect();
-    assert_eq!(given, sent.map(|it| it.key()));
 }

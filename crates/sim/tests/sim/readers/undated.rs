@@ -165,12 +165,10 @@ fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_na
     for down in [None, Some(3)] {
         assert_eq!(fates_of_the_one_before(down), [Fate::Had; 3], "{down:?} is down");
     }
-    assert!(fates_of_the_one_before(Some(0)).into_iter().all(is_got));
 }
 
-/// Only the root had listed it, and only the root can say that no retry has come since.
+/// Only the root had listed it. The others' arrivals say that they are of no retry.
 #[test]
-#[should_panic(expected = "it is repeated")]
 fn the_message_before_a_named_one_is_not_repeated_though_the_root_is_down() {
     assert_eq!(fates_of_the_one_before(Some(0)), [Fate::Had; 3], "it is repeated");
 }

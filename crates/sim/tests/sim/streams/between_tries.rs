@@ -157,7 +157,10 @@ fn a_newcomer_gets_no_retry_that_was_acknowledged_before_it_came() {
         for is_shared in [false, true] {
             let (mut world, switches) = Plan { has_feed: true, ..Plan::draw(seed) }.start();
             let (writer, reader) = (world.relays()[0], world.relays()[1]);
-            share(&mut world, if is_shared { reader } else { writer });
+            match is_shared {
+                true => share(&mut world, reader),
+                false => _ = world.subscribe(writer, &topic(0), None).unwrap(),
+            }
             let record = world.seal(writer, world.now(), &topic(0), b"retried");
             switches[2..].iter().for_each(|it| it.store(true, Relaxed));
             assert!(!is_acknowledged(&mut world, writer, &record));

@@ -114,15 +114,16 @@ fn a_shared_stream_takes_no_echo_for_a_retry() {
     }
 }
 
-/// Keeps all that feeds bring for three seconds.
+/// Keeps all that feeds bring for a second, and drops the tips that would show it.
 struct Lagging(VecDeque<(Instant, Input)>);
 
 impl Filter for Lagging {
     fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
         match input {
             Input::Frame { frame: Frame::Item { item: Item::Batch(_), .. }, .. } => {
-                self.0.push_back((now.instant + 3 * SECOND, input))
+                self.0.push_back((now.instant + SECOND, input))
             }
+            Input::Frame { frame: Frame::Tip(_), .. } => {}
             _ => pass.inward(input),
         }
         while let Some((_, input)) = self.0.pop_front_if(|it| it.0 <= now.instant) {

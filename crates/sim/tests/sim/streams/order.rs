@@ -479,6 +479,50 @@ fn send(world: &mut World, node: Node, payload: &[u8]) -> Key {
     record.key()
 }
 
+/// They outweigh all that a stream may hold, and the first one's predecessor went in the stream before.
+#[test]
+fn a_reader_that_resumes_amid_very_many_late_messages_of_one_sender_gets_the_rest() {
+    let mut world = World::running(Settings { relays: 3, ..Settings::default() });
+    let [reader, slow, other] = world.relays()[..] else { unreachable!() };
+    world.set_clock(slow, -60_000);
+    world.publish(other, &topic(0), b"hello").unwrap();
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let bursts = (0..70).flat_map(|_| {
+        world.run_for(SECOND / 4);
+        [(); 10].map(|()| {
+            world.run_for(SECOND / 1000);
+            send(&mut world, slow, &[0; 60_000])
+        })
+    });
+    let sent: Vec<_> = bursts.collect();
+    world.run_for(SECOND);
+    let page = world.page(reader, &topic(0), Start::After(cursor), 25).unwrap();
+    let mut resumer = Resumer::new(&mut world, reader, page.newer);
+    resumer.heard.extend(page.messages.iter().map(|it| it.key));
+    (0..600).for_each(|_| resumer.run_for(&mut world, SECOND / 10));
+    assert_eq!((resumer.repeats(&[sent]), resumer.endings), (0, 0));
+}
+
+/// The predecessor is stored only once the backlog has stopped for all that it holds.
+#[test]
+fn a_backlog_that_holds_too_much_to_read_on_does_so_for_what_it_lacks() {
+    let mut world = World::running(Settings { relays: 2, ..Settings::default() });
+    let [reader, sender] = world.relays()[..] else { unreachable!() };
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let first = world.seal(sender, world.now(), &topic(0), b"first");
+    let mut sent = vec![first.key()];
+    for _ in 0..400 {
+        world.run_for(SECOND / 400);
+        let named = (sent.last().map(|it| it.id), Standing::Open(SECOND));
+        sent.push(publish_large_after(&mut world, sender, named, 60_000));
+    }
+    let mut resumer = Resumer::new(&mut world, reader, cursor);
+    (0..30).for_each(|_| resumer.run_for(&mut world, SECOND / 10));
+    world.command(sender, Command::Publish(first));
+    (0..600).for_each(|_| resumer.run_for(&mut world, SECOND / 10));
+    assert_eq!(resumer.repeats(&[sent]), 0);
+}
+
 /// One sender's are held for 8 s again and again, and two others never wait between theirs.
 #[test]
 fn a_reader_that_resumes_every_two_seconds_beside_held_senders_gets_few_repeats() {
@@ -666,7 +710,7 @@ fn predecessors_that_are_merely_late_cost_a_node_hardly_any_reads() {
     assert!(reads.load(Relaxed) <= 5 * 20, "{reads:?} requests for 300 late messages");
 }
 
-/// Answers no inquiry, as a store of release 0.4.0.
+/// Answers no inquiry.
 struct Unheeding;
 
 impl Filter for Unheeding {

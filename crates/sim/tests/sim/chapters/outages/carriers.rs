@@ -120,7 +120,7 @@ impl Closed {
     }
 }
 
-/// The last relay has never heard of the chapter, and so sends no terms, like one of release 0.4.0.
+/// The last relay has never heard of the chapter, and so sends no terms.
 #[test]
 fn a_closed_chapter_takes_no_publish_whether_or_not_its_terms_are_known() {
     for (is_new, has_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
@@ -133,25 +133,6 @@ fn a_closed_chapter_takes_no_publish_whether_or_not_its_terms_are_known() {
         let late = closed.write_late(writer, 20);
         assert_eq!(closed.count(&late), [0; 3]);
     }
-}
-
-#[test]
-fn an_open_chapter_takes_an_old_message_without_terms_though_its_keepers_have_restarted() {
-    let mut world = World::running(Settings { stores: 30, ..small_chapters(45) });
-    let (author, writer) = (keepers(&world)[0], world.relays()[0]);
-    let (sent, now) = (world.now(), world.wall(author, world.now()));
-    let terms = (now, now + 600 * SECOND, now + 700 * SECOND, 0);
-    point(&mut world, author, terms);
-    world.stores().into_iter().for_each(|store| world.kill(store));
-    world.stores().into_iter().for_each(|store| world.start(store));
-    world.run_for(15 * SECOND);
-    let record = world.seal(writer, sent, &topic(0), b"slow");
-    let chapter = topic(0).id().chapter(&codec::encode(&terms));
-    let (began, call) =
-        (world.now(), world.command(writer, Command::Publish(record.in_chapter(chapter))));
-    assert!(
-        matches!(world.wait(call), Reply::Published(Ok(_))) && world.now() - began < 2 * SECOND
-    );
 }
 
 #[test]
