@@ -17,7 +17,7 @@ impl Abilities {
     pub const CURSORS_AHEAD: Self = Self(1 << 1);
     /// It heeds the forks in a hello.
     pub const FORKS: Self = Self(1 << 2);
-    /// Those of this build.
+    /// Those of this build. Release 0.5.0 looks for the first two.
     pub const OURS: Self = Self(Self::BELLS.0 | Self::CURSORS_AHEAD.0 | Self::FORKS.0);
     /// The kind of [attribute](Directory::attribute) in which a store lists them.
     pub(crate) const ATTRIBUTE: u8 = 0;

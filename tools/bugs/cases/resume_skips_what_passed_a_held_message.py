@@ -1,8 +1,8 @@
 """A stream that resumes from any event's cursor gives every later message, also during an upgrade.
 
-Five stores, one of release 0.4.0, at 40 ms and 5% loss. Three users send bursts for 12 s, so the reader's node often holds one's
-message while another's pass it. Its cursors cannot name the held one, so those events all have the same cursor. Further
-readers resume there through the same node, which must not serve them from the first one's stream, after the last of those events.
+Five stores, one of the last release, at 40 ms and 5% loss. Three users send bursts for 12 s, so the reader's node often holds one's
+message while another's pass it. Further readers resume at those events through the same node, which must not serve them from the
+first one's stream, after the last of those events.
 
 --control has no old store.
 --promptly counts a message as missed if it comes over 3 s after the last, as one that is held for order now and then does.
@@ -74,7 +74,7 @@ async def run() -> bool:
         first = Recorder(calls, "t")
         await first.follow(node)
         await together(bursts(calls, writer) for writer in writers)
-        # Without an old store, a cursor that names a held message has a "~".
+        # A cursor that names a held message has a "~".
         places = [at for at, (one, two) in enumerate(pairwise(first.cursors)) if one == two or "~" in two][-20:]
         need(places, "set-up: no message passed a held one")
         counts = await asyncio.gather(*(missed(calls, node, first, at) for at in places))
