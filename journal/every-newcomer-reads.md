@@ -1,0 +1,23 @@
+# Every newcomer reads
+
+**Found by** model testers: `lagging_feed_gives_old_messages` (N32) and `new_stream_gives_messages_of_fast_clocks` (N34).
+
+**How it showed.** One who joined a feed that was behind got 69 messages from over 3 s before. And after all clocks had been fast, a new stream gave that time's messages at its first read.
+
+**Cause.** A stream counted as caught up for a second after any batch, or after a start with a fresh report. Neither says how old the batch is, nor what sorts after the stream's first cursor.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| Count only a batch whose arrivals are recent | The reader knows the arrival clock only from that same feed. |
+| Inquire, as a held message does | It takes 0.8 s, sends reports down the whole tree, and has the same clock. |
+| Trust a start whose reports are fresh | A witness's mark is always older than the start, so that needs a window again. |
+| Give the newcomer a stream of her own, which begins with the latest page | She would not wait for the backlog. But streams would have to be merged again, as resumed ones are. |
+| **Read before anybody joins** | Chosen. `CURRENT`, `current_until` and `Command::Sweep` go. |
+
+A stream without a feed, or over chapters, begins with a read anyway. Its first subscriber needs no second, which `Command::ConfirmStart` says. All who come later share the next read.
+
+N34 ends with it: the read passes what the fast clocks stamped before anybody listens.
+
+**Tests.** `one_who_joins_a_busy_feed_that_is_behind…`, `a_new_stream_gives_nothing_that_was_stamped_while_all_clocks_were_fast`, and both cases.
+
+**Cost.** One read for a newcomer to a busy topic, as to an idle one before. A node makes one at a time for a topic, and its live messages wait for it. If the feed is so far behind that reading its backlog takes 8 s, the newcomer is refused.
