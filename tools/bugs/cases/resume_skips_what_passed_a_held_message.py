@@ -2,10 +2,9 @@
 
 Five stores, one of the last release, at 40 ms and 5% loss. Three users send bursts for 12 s, so the reader's node often holds one's
 message while another's pass it. Further readers resume at those events through the same node, which must not serve them from the
-first one's stream, after the last of those events.
+first one's stream, after the last of those events. A message counts as missed if it comes over 3 s after the last.
 
 --control has no old store.
---promptly counts a message as missed if it comes over 3 s after the last, as one that is held for order now and then does.
 """
 
 import asyncio
@@ -22,7 +21,6 @@ from ..drivers.sessions import Follower, Session, authorization, session, togeth
 from ..drivers.steps import CONTROL, need
 
 OLD = old_release()
-PROMPTLY = "--promptly" in sys.argv
 
 
 class Recorder(Follower):
@@ -59,7 +57,7 @@ async def missed(calls: Session, node: Node, first: Recorder, at: int) -> int:
     reader.cursor = first.cursors[at]
     await reader.follow(node)
     owed, began = set(first.texts[at + 1 :]), time.time()
-    while not ({first.texts[-1]} if PROMPTLY else owed) <= set(reader.texts) and time.time() - began < 30:
+    while first.texts[-1] not in reader.texts and time.time() - began < 30:
         await asyncio.sleep(0.1)
     await asyncio.sleep(3)
     reader.leave()
