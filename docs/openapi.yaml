@@ -1422,6 +1422,7 @@ paths:
                 properties:
                   user: { type: string }
                   token: { type: string }
+                  warning: { type: string, description: "The network has yet to store the token. A numbered try gets a 503 instead." }
                   room: { oneOf: [{ $ref: "#/components/schemas/MessageId" }, { type: "null" }], description: "With join. Null if that has failed, or is still under way." }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1764,6 +1765,10 @@ paths:
     post:
       operationId: confirmUsers
       summary: Say that the users are right, which clears `users_restored` in the status. Admin only.
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, additionalProperties: false, properties: { alone: { type: boolean, description: No sibling is left. } } }
       responses:
         "204": { description: Cleared. }
         default: { $ref: "#/components/responses/Error" }

@@ -113,6 +113,10 @@ pub const REVOCATIONS_OWED: &str = "the network has yet to store a token's revoc
 pub const SECRET_CHANGED: &str = "the old admin token may have fetched the siblings' secret, so that has \
     changed too. Write a new file with `ledgerpost sibling secret FILE --url URL`, and make a new backup";
 
+/// A warning of the health check, and of `ledgerpost sibling`.
+pub const SHARED_URL: &str = "two siblings have one URL, so clients cannot fail over between them; remove the one \
+    that is lost, or run `ledgerpost sibling secret FILE --url URL` on one with its own";
+
 /// What a node means by `users_restored` in its status.
 pub const USERS_RESTORED: &str = "this node cannot tell whether all revocations have reached it, so it \
     keeps users out; check `ledgerpost user list`, then run `ledgerpost user confirm`";
@@ -256,6 +260,12 @@ impl Endpoint {
     /// Ends the warning [`USERS_RESTORED`].
     pub async fn confirm_users(&self) -> Result<(), Error> {
         self.call(Method::POST, "/v1/users-confirmation", Vec::new()).await.map(drop)
+    }
+
+    /// The same for a node that lacks the secret of its siblings, none of which is left.
+    pub async fn confirm_users_alone(&self) -> Result<(), Error> {
+        let body = serde_json::json!({ "alone": true }).to_string();
+        self.call(Method::POST, "/v1/users-confirmation", body.into()).await.map(drop)
     }
 
     /// One step of `ledgerpost import`.

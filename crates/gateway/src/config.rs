@@ -102,11 +102,11 @@ impl Config {
     /// See [`users::set_admin_token`].
     pub fn set_admin_token(
         &self,
-        home: &Path,
+        (home, data): (&Path, &Path),
         identity: &base::Identity,
         keep: bool,
     ) -> anyhow::Result<bool> {
-        users::set_admin_token(&self.sessions().users, home, identity, keep)
+        users::set_admin_token(&self.sessions().users, (home, data), identity, keep)
     }
 
     /// The keys that the layers below read.

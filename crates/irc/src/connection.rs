@@ -127,6 +127,9 @@ impl Connection {
         guest.chat.service.users.await_read(sessions::DEADLINE).await;
         loop {
             while let Some(line) = self.input.peek() {
+                if let Some(token) = Command::parse(line).and_then(|it| guest.token_for(&it)) {
+                    guest.admit(&token).await;
+                }
                 let obey = |command: Command| {
                     self.out.check_quit(&command)?;
                     self.out.respond(self.out.label(&command), |out| guest.obey(&command, out))

@@ -29,6 +29,8 @@ pub struct Guest {
     /// From `USER`. It only tells apart the devices that share a token.
     username: Option<String>,
     password: Option<String>,
+    /// The last token that was [looked up](Self::admit), and why it could not be, if so.
+    lookup: Option<(String, Option<String>)>,
     /// The response so far, during a SASL exchange.
     sasl: Option<String>,
     account: Option<Arc<User>>,
@@ -45,11 +47,35 @@ impl Guest {
             sent_nick: false,
             username: None,
             password: None,
+            lookup: None,
             sasl: None,
             account: None,
             failures: 0,
             commands: 0,
         }
+    }
+
+    /// The token that this command shows, or is the last piece of.
+    pub fn token_for(&self, command: &Command) -> Option<String> {
+        match (&*command.verb, &command.params[..]) {
+            ("PASS", [password, ..]) => Some((*password).into()),
+            ("AUTHENTICATE", [piece, ..]) if piece.len() < SASL_PIECE => {
+                let [_, _, token] = plain(self.sasl.as_ref()?, piece)?;
+                Some(token)
+            }
+            _ => None,
+        }
+    }
+
+    /// Waits for the node to know that token, which a sibling may have made just now.
+    pub async fn admit(&mut self, token: &str) {
+        let refusal = self.chat.service.users.admit(token).await.err();
+        self.lookup = Some((token.into(), refusal.map(|it| it.message.into())));
+    }
+
+    fn user_of(&self, token: &str) -> Result<Arc<User>, String> {
+        let refusal = self.lookup.clone().filter(|it| it.0 == token).and_then(|it| it.1);
+        self.chat.service.authenticate(token).map_err(|it| refusal.unwrap_or(it.message.into()))
     }
 
     /// Returns a session once the login is complete.
@@ -95,9 +121,7 @@ impl Guest {
         }
         let user = match (self.account.take(), &self.password) {
             (Some(user), _) => Ok(user),
-            (None, Some(password)) => {
-                self.chat.service.authenticate(password).map_err(|it| it.message)
-            }
+            (None, Some(password)) => self.user_of(password),
             (None, None) => Err(NO_TOKEN.into()),
         };
         let user = user.inspect_err(|cause| out.reply(numeric::PASSWORD_MISMATCH, &[cause]))?;
@@ -135,7 +159,7 @@ impl Guest {
                 self.sasl = Some(start + piece);
                 return Ok(());
             }
-            Some(start) => match self.check(&(start + if piece == "+" { "" } else { piece })) {
+            Some(start) => match self.check(&start, piece) {
                 Ok(user) => {
                     out.nick.clone_from(&user.name);
                     out.reply(
@@ -154,16 +178,20 @@ impl Guest {
         if self.failures == MAX_FAILURES { Err("Too many failed logins".into()) } else { Ok(()) }
     }
 
-    fn check(&self, response: &str) -> Result<Arc<User>, String> {
-        let bytes = BASE64_STANDARD.decode(response).unwrap_or_default();
-        let fields: Vec<_> = str::from_utf8(&bytes).unwrap_or_default().split('\0').collect();
-        let [role, name, token] = fields[..] else {
-            return Err("Expected a PLAIN response in base64".into());
-        };
-        let user = self.chat.service.authenticate(token).map_err(|refusal| refusal.message)?;
+    fn check(&self, start: &str, last: &str) -> Result<Arc<User>, String> {
+        let [role, name, token] =
+            plain(start, last).ok_or("Expected a PLAIN response in base64")?;
+        let user = self.user_of(&token)?;
         if [role, name].iter().all(|it| it.is_empty() || it.eq_ignore_ascii_case(&user.name)) {
             return Ok(user);
         }
         Err(format!("This token belongs to {}; log in with that name", user.name))
     }
+}
+
+/// The role, the name and the token of a response, from its `last` piece and those before.
+fn plain(start: &str, last: &str) -> Option<[String; 3]> {
+    let bytes =
+        BASE64_STANDARD.decode([start, if last == "+" { "" } else { last }].concat()).ok()?;
+    Vec::from_iter(str::from_utf8(&bytes).ok()?.split('\0').map(String::from)).try_into().ok()
 }

@@ -7,7 +7,7 @@ use base::{Message, NodeId};
 use client::{Code, Refusal};
 use mesh::{Call, Command, Reply};
 use parking_lot::Mutex;
-use users::{Key, Siblings, TOPICS, User, Users};
+use users::{FAREWELL, Key, Siblings, TOPICS, User, Users};
 
 use super::users_log::start;
 use super::{DEADLINE, Line, Service, too_late};
@@ -18,8 +18,6 @@ const SILENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_secs(5);
 /// Siblings whose admin tokens are replaced together change the secret so far apart, lest two changes cross.
 const TURN: Duration = Duration::from_secs(6);
-/// No key opens it.
-const FAREWELL: &[u8] = b"this node has joined siblings";
 
 /// One for each of the log's topics. They end when this is dropped.
 struct Streams<'a>(Line, &'a Service);
@@ -38,6 +36,9 @@ impl Service {
         let settled = self.await_progress(|it| !it.owes_new_secret);
         tokio::time::timeout(DEADLINE, settled).await.map_err(|_| too_late())?;
         self.enlist(url).await?;
+        // The secret opens only what the network has under it.
+        let whole = self.await_progress(|it| !it.has_letter);
+        tokio::time::timeout(DEADLINE, whole).await.map_err(|_| too_late())?;
         self.with_users(Users::save_key).await?
     }
 
@@ -82,7 +83,16 @@ impl Service {
         if has_moved {
             _ = self.publish_in_two(&old, FAREWELL).await;
         }
-        self.enlist(Some(url)).await
+        self.enlist(Some(url)).await?;
+        // Of two that are added at once, at least one now finds the other.
+        self.read_users().await?;
+        let room = self.with_users(Users::yield_if_crowded).await?;
+        if room.is_err() {
+            // Both may have given way, and their retries must not cross again.
+            self.await_network().await?;
+            tokio::time::sleep(SILENCE.mul_f64(fastrand::f64())).await;
+        }
+        room
     }
 
     /// Changes the secret, so that `node` can neither read nor write the log. It must not be cancelled.
@@ -96,7 +106,7 @@ impl Service {
         tokio::time::timeout(DEADLINE, renewed).await.map_err(|_| too_late())?;
         if self.users.progress().suspension().is_some() {
             let problem = "another removal has crossed this one, so this node admits nobody; run `ledgerpost user \
-                confirm` on one node that is to stay, and add the others again with its secret";
+                confirm` on one node whose health asks for that, and add the others again with its secret";
             return Err(Refusal::new(Code::Forbidden, problem));
         }
         if self.users.siblings().present.iter().any(|it| it.node == node) {

@@ -1,6 +1,6 @@
 //! Reads and publishes the users' log, which is in three topics of the network.
 //!
-//! A fourth has the bare hashes of revoked tokens, where releases before 0.5.0 look for them.
+//! A fourth has the bare hashes of revoked tokens, for a backup from before 0.5.0, which cannot open the others.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use base::{Draft, Key, Message, Stamp, Topic};
 use client::{Code, Refusal};
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use mesh::{Command, Cursor, Reply, Start};
 use users::{Claim, Progress, TOPICS, Token, Users};
@@ -30,6 +31,7 @@ pub struct UsersLog {
     old_topic: Topic,
     /// It is locked during a read, and while the node joins siblings.
     pub reading: tokio::sync::Mutex<Reading>,
+    has_read: tokio::sync::Notify,
 }
 
 /// How far each topic has been read. A read that fails keeps what it has.
@@ -42,7 +44,8 @@ pub struct Reading {
 impl UsersLog {
     pub fn new(host: &Host) -> anyhow::Result<Self> {
         let old_topic = host.namespace.topic(&users::revocations_topic(&host.identity))?;
-        Ok(Self { reading: Reading { log: None, old: start(&old_topic) }.into(), old_topic })
+        let reading = Reading { log: None, old: start(&old_topic) }.into();
+        Ok(Self { reading, old_topic, has_read: Default::default() })
     }
 }
 
@@ -60,13 +63,31 @@ impl Service {
         tokio::task::spawn_blocking(move || work(&service.users)).await.map_err(|_| too_late())
     }
 
-    /// Succeeds once the new token or link with this hash works on every sibling. Otherwise it ends, which frees its name.
+    /// Succeeds once the network has the new token or link with this hash. Otherwise it ends, which frees its name.
     pub async fn share_token(self: &Arc<Self>, token: users::Id) -> Result<(), Refusal> {
         let shared = self.users.share().await;
         if shared.is_err() {
             self.with_users(move |users| users.withdraw(token)).await?;
         }
         shared
+    }
+
+    /// The same for a new user. Of two that siblings add at once, at least one finds the other, and gives way.
+    pub async fn share_user(self: &Arc<Self>, token: users::Id) -> Result<(), Refusal> {
+        self.share_token(token).await?;
+        if !self.users.progress().has_siblings {
+            return Ok(());
+        }
+        _ = self.users.await_news().await;
+        if !self.with_users(move |users| users.has_namesake(token)).await? {
+            return Ok(());
+        }
+        self.with_users(move |users| users.withdraw(token)).await?;
+        _ = self.users.share().await;
+        Err(Refusal::new(
+            Code::Unavailable,
+            "a sibling was asked for that name at the same time; retry",
+        ))
     }
 
     /// Makes the user of this `name` and `token` with a link's `code`. Returns false if another try has.
@@ -119,21 +140,27 @@ impl Service {
     }
 
     /// Lets users in on the operator's word.
-    pub async fn confirm_users(self: &Arc<Self>) -> Result<(), Refusal> {
+    pub async fn confirm_users(self: &Arc<Self>, is_alone: bool) -> Result<(), Refusal> {
         // So that it covers what the network has to say.
         _ = self.users.await_trust().await;
         let now = self.neighbours_time().await?;
-        self.with_users(move |users| users.confirm(now)).await?
+        self.with_users(move |users| users.confirm(now, is_alone)).await?
     }
 
     pub(super) async fn keep_users_log(self: Arc<Self>) {
-        tokio::join!(self.keep_reading(), self.keep_publishing(), self.keep_old_topic());
+        tokio::join!(
+            self.keep_reading(),
+            self.keep_publishing(),
+            self.keep_old_topic(),
+            self.keep_reminding()
+        );
     }
 
     async fn keep_reading(self: &Arc<Self>) {
         let (mut progress, started) = (self.users.watch(), Instant::now());
         loop {
             let retention = self.insist(|| self.read_users()).await;
+            self.users_log.has_read.notify_one();
             let had_siblings = self.users.progress().has_siblings;
             let rest = if had_siblings { SIBLINGS_REST } else { LONGEST_REST };
             let rest = rest.min(retention / 8).max(LEAST_PAUSE);
@@ -161,6 +188,21 @@ impl Service {
         loop {
             self.await_progress(|it| it.has_letter).await;
             self.insist(|| self.publish_letter()).await;
+        }
+    }
+
+    /// The log is read at least twice as often as they are due.
+    async fn keep_reminding(self: &Arc<Self>) {
+        let mut last = None::<(Instant, Vec<_>)>;
+        loop {
+            self.users_log.has_read.notified().await;
+            let Ok((all, period)) = self.with_users(Users::reminders).await else { continue };
+            if last.as_ref().is_none_or(|(at, sent)| at.elapsed() > period || *sent != all) {
+                let publish =
+                    || try_join_all(all.iter().map(|(key, it)| self.publish_in_two(key, it)));
+                self.insist(publish).await;
+                last = Some((Instant::now(), all));
+            }
         }
     }
 
@@ -202,7 +244,7 @@ impl Service {
 
     /// A whole read that begins now. Returns the retention.
     pub(super) async fn read_users(self: &Arc<Self>) -> Result<Duration, Refusal> {
-        let UsersLog { old_topic, reading } = &self.users_log;
+        let UsersLog { old_topic, reading, .. } = &self.users_log;
         let Reading { log, old } = &mut *reading.lock().await;
         loop {
             let now = self.neighbours_time().await?;

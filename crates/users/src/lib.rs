@@ -30,7 +30,7 @@ pub use config::{Config, DefaultQuota, Token, random};
 pub use focus::RingPosition;
 pub use legacy::revocations_topic;
 pub use limits::{Lease, Pool, Pools, RateLimit, Share, bytes, files_for_silent_receivers};
-pub use log::{Account, Device, Doubt, Id, Key, Replica, Sibling, Subject, TOPICS, hash};
+pub use log::{Account, Device, Doubt, FAREWELL, Id, Key, Replica, Sibling, Subject, TOPICS, hash};
 pub use metrics_token::metrics_token;
 pub use pass::{Prover, token_with_pass, vouch_for_new_key};
 pub use store::{USERS_FILE, USERS_KEY_FILE, create_key, read_secret};

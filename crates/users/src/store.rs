@@ -16,7 +16,8 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 
 use crate::json;
-use crate::log::{Id, Key, Replica, Standing};
+use crate::log::{Id, Key, Replica, Standing, Time};
+use crate::trust::boot_id;
 use crate::users::Remedy;
 
 pub const USERS_FILE: &str = "users.db";
@@ -69,6 +70,8 @@ struct Contents {
 struct Notes {
     /// As in the standing, unless 0.5.0 has written that since.
     whole_at: Option<Stamp>,
+    /// The id of the machine's boot then, and its uptime.
+    boot: Option<(String, Duration)>,
     remedy: Remedy,
 }
 
@@ -112,8 +115,7 @@ impl Store {
         );
         let (has_key, key) = (!keys.is_empty(), key.map(|it| it.id()));
         keys.extend((!has_key).then(|| new_key(identity)));
-        let fresh = Standing { whole_at: keys[0].made, is_suspect: false };
-        let standing = standing.unwrap_or((fresh, true));
+        let standing = standing.unwrap_or((Standing::at(keys[0].made), true));
         let mut replica = Replica::new(identity.clone(), keys, standing.0);
         records.iter().for_each(|(bytes, is_owed)| _ = replica.insert(bytes, *is_owed));
         let store = Self {
@@ -140,7 +142,8 @@ impl Store {
             && self.key == Some(replica.keys[0].id())
             && self.saved_remedy == self.remedy
             && (saved.is_suspect, self.standing.1) == (now.is_suspect, self.lacks_old_topic)
-            && (saved.whole_at..=saved.whole_at + slack).contains(&now.whole_at)
+            && (saved.whole_at.wall..=saved.whole_at.wall + slack).contains(&now.whole_at.wall)
+            && saved.whole_at.uptime.is_some() == now.whole_at.uptime.is_some()
             && version(&self.home.join(USERS_FILE))
                 .is_ok_and(|it| it.is_some() && it == self.version)
             && self.home.join(USERS_KEY_FILE).exists()
@@ -195,10 +198,11 @@ impl Store {
             transaction.execute("INSERT OR IGNORE INTO keys VALUES (?)", [json::encode(key)])?;
         }
         let standing = (replica.standing, self.lacks_old_topic);
-        let Standing { whole_at, is_suspect } = standing.0;
+        let Standing { whole_at: Time { wall: whole_at, uptime }, is_suspect } = standing.0;
         let values = (whole_at.0.cast_signed(), is_suspect, self.lacks_old_topic);
         transaction.execute("REPLACE INTO standing VALUES (0, ?, ?, ?)", values)?;
-        let notes = Notes { whole_at: Some(whole_at), remedy: self.remedy };
+        let notes =
+            Notes { whole_at: Some(whole_at), boot: boot_id().zip(uptime), remedy: self.remedy };
         transaction.execute_batch(NOTES_SCHEMA)?;
         transaction.execute("REPLACE INTO notes VALUES (0, ?)", [json::encode(&notes)])?;
 
@@ -249,13 +253,16 @@ fn read(connection: &Connection) -> Result<Contents> {
     // The standing is read first, since a running node may add records meanwhile.
     let sql = "SELECT whole_at, is_suspect, lacks_old_topic FROM standing";
     let standing = connection.query_one(sql, [], |row| {
-        let whole_at = Stamp(row.get::<_, i64>(0)?.cast_unsigned());
+        let whole_at = Stamp(row.get::<_, i64>(0)?.cast_unsigned()).into();
         Ok((Standing { whole_at, is_suspect: row.get(1)? }, row.get(2)?))
     });
-    let (standing, mut lacks_old_topic) = standing.optional()?.context("it lacks a row")?;
-    let Notes { whole_at, mut remedy } = read_notes(connection)?;
-    // A node of 0.5.0 could also go back to 0.4.0, and revoke there.
-    if whole_at != Some(standing.whole_at) {
+    let (mut standing, mut lacks_old_topic) = standing.optional()?.context("it lacks a row")?;
+    let Notes { whole_at, boot, mut remedy } = read_notes(connection)?;
+    if whole_at == Some(standing.whole_at.wall) {
+        standing.whole_at.uptime =
+            boot.filter(|it| Some(&it.0) == boot_id().as_ref()).map(|it| it.1);
+    } else {
+        // A node of 0.5.0 could also go back to 0.4.0, and revoke there.
         (remedy.is_secret_exposed, lacks_old_topic) = (true, true);
     }
     let verdict: String =

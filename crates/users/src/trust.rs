@@ -32,6 +32,11 @@ impl Trust {
     }
 }
 
+/// Two uptimes can be compared only if this is the same.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|it| it.trim().into())
+}
+
 /// With any time that the machine has slept.
 pub fn uptime() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()

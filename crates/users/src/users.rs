@@ -28,6 +28,7 @@ pub use network::Progress;
 pub use remedy::Remedy;
 pub use siblings::Siblings;
 pub use sign_ups::{Claim, FormerLink};
+pub use usage_files::USAGE_FILE;
 use usage_files::UsageFiles;
 
 use crate::focus::Focus;
@@ -93,10 +94,14 @@ pub struct Users {
     ended: RwLock<HashSet<Id>>,
     /// The hashes of the devices' tokens that have a time, by that.
     expiring: Mutex<BTreeSet<(Stamp, Id)>>,
+    /// By user: the network has her account's key once it has stored so many records.
+    new_accounts: Mutex<HashMap<Id, usize>>,
 }
 
 struct State {
     node: NodeId,
+    /// Tells this run's claims from those of earlier ones.
+    run: [u8; 8],
     config: Config,
     replica: Replica,
     store: Store,
@@ -129,10 +134,7 @@ impl Users {
         let (mut store, mut replica) = Store::load(home, identity)?;
         let (node, (admin_hash, is_fresh)) = (identity.id(), config.admin_hash(home)?);
         let legacy = legacy::read(home, data, &replica.log, node, admin_hash)?;
-        for record in &legacy.records {
-            replica.insert(&record.encode(), matches!(record, Record::End(_)));
-        }
-        replica.standing.is_suspect |= legacy.is_suspect;
+        legacy.add_to(&mut replica);
         admin_token::check(config, &replica.log, node, admin_hash)?;
         let commons = Arc::new(Commons::default());
         commons.set_default_quota(config.user_quota.amounts());
@@ -146,19 +148,25 @@ impl Users {
             replica.waive_read();
             (store.lacks_old_topic, store.remedy) = Default::default();
         }
-        // One with suspect users waits for the operator anyway, and keeps its links.
-        if legacy.is_copy && !(legacy.is_suspect || store.has_key || is_new_key || is_fresh) {
-            replica.forget_age();
+        if !(store.has_key || is_new_key) {
+            legacy.date(&mut replica, is_fresh);
         }
         store.lacks_old_topic |= legacy.has_file;
-        let owed = replica.owed().iter().filter_map(|place| match replica.log.record(*place) {
-            Some(Record::End(id)) => Some(id),
-            _ => None,
-        });
+        let (mut old_topic_due, mut new_accounts) = (BTreeSet::new(), HashMap::new());
+        for &place in replica.owed() {
+            match replica.log.record(place) {
+                Some(Record::End(id) | Record::Reset { user: id, .. }) => {
+                    _ = old_topic_due.insert(id)
+                }
+                Some(Record::Account { user, .. }) => _ = new_accounts.insert(user, place + 1),
+                _ => {}
+            }
+        }
         let mut state = State {
             node,
             config: config.clone(),
-            old_topic_due: owed.collect(),
+            old_topic_due,
+            run: crate::random(),
             replica,
             store,
             is_throwaway,
@@ -195,6 +203,7 @@ impl Users {
             by_token_hash: RwLock::new([(admin_hash, admin)].into()),
             ended: RwLock::default(),
             expiring: Mutex::default(),
+            new_accounts: new_accounts.into(),
         };
         users.pass.withdraw();
         // A full disk must not keep the node from starting.
@@ -311,6 +320,12 @@ impl Users {
         self.add(state, &records).map(|()| (profile, token))
     }
 
+    /// Whether two siblings have given the name of this user away at once. May wait for the disk.
+    pub fn has_namesake(&self, user: Id) -> bool {
+        let log = &self.state.lock().replica.log;
+        log.person(user).is_some_and(|it| live(log, &it.name).any(|other| other.id != user))
+    }
+
     /// The records of a new user.
     fn enrol(&self, state: &State, id: Id, profile: &mut Profile) -> Result<Vec<Record>, Refusal> {
         let State { config, replica: Replica { log, .. }, .. } = state;
@@ -319,6 +334,7 @@ impl Users {
         }
         if live(log, &profile.name).next().is_some()
             || config.admin_name.eq_ignore_ascii_case(&profile.name)
+            || siblings::has_admin(log, &profile.name)
         {
             return Err(invalid("that name is taken; choose another, or revoke its user first"));
         }
@@ -360,7 +376,7 @@ impl Users {
         };
         let state = &mut *self.state.try_lock().unwrap_or_else(end_sessions_first);
         let log = &state.replica.log;
-        let is_retry = (!state.store.has_saved(&state.replica) || state.owes_siblings())
+        let is_retry = (!state.store.has_saved(&state.replica) || state.replica.owes_revocation())
             && log.named(name).any(|it| it.name == name);
         let ids = called(log, name).or_else(|refusal| is_retry.then(Vec::new).ok_or(refusal));
         let ended = ids.map(|ids| self.end(state, ids));
@@ -384,7 +400,7 @@ impl Users {
         saved
     }
 
-    /// These end at once, and it waits for the disk. That may fail, since the network's copy does as well:
+    /// These end at once, and it waits for the disk. That may fail, since it is the network's copy that counts:
     /// [`await_stored`](Self::await_stored) tells.
     fn end(&self, state: &mut State, ids: impl IntoIterator<Item = Id>) {
         ids.into_iter().for_each(|id| state.end(id));
@@ -426,6 +442,7 @@ impl Users {
     fn follow(&self, state: &mut State) {
         self.follow_admin_token(state);
         state.follow_remedy();
+        state.publish_admin_name();
         let (log, mut changed) = (&state.replica.log, BTreeSet::new());
         let (places, ends) = std::mem::replace(&mut state.followed, (log.len(), log.ended().len()));
         for &id in &log.ended()[ends..] {
@@ -533,11 +550,6 @@ impl State {
             self.old_topic_due.insert(id);
             self.replica.add(&Record::End(id));
         }
-    }
-
-    /// Whether a revocation has yet to reach them.
-    fn owes_siblings(&self) -> bool {
-        self.replica.log.is_shared() && self.replica.owes_revocation()
     }
 
     fn usage_of(&mut self, person: &Person, commons: Option<Arc<Commons>>) -> Arc<Usage> {

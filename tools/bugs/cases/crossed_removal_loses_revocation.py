@@ -20,6 +20,7 @@ import sys
 import time
 
 from ..drivers.api import Answer
+from ..drivers.node import Node
 from ..drivers.operators import OperatedNetwork
 from ..drivers.people import Person
 from ..drivers.siblings import make_siblings, must, relay, through
@@ -28,8 +29,8 @@ from ..drivers.steps import CONTROL, assume, background, finish, say, within
 IS_SAME = "--same" in sys.argv
 
 
-def revoke() -> None:
-    done = x.cli("user", "revoke", "eve")
+def revoke(node: Node) -> None:
+    done = node.cli("user", "revoke", "eve")
     assume(done.returncode == 0 and not done.stderr, f"user revoke: {done.stderr}")
 
 
@@ -50,7 +51,7 @@ with OperatedNetwork() as net:
     os.kill(y.pid, signal.SIGSTOP)
     must(x, "sibling", "remove", z.id)
     if not IS_SAME:
-        revoke()
+        revoke(x)
     os.kill(y.pid, signal.SIGCONT)
     call.join()
     if CONTROL:
@@ -62,6 +63,11 @@ with OperatedNetwork() as net:
             if "user confirm" in node.health()[1].get("warning", ""):
                 must(node, "user", "confirm")
         time.sleep(3)
-        revoke()
+        # Only one can be confirmed, and the other is told to run `sibling add`.
+        stays, other = (x, y) if through(x, eve).ask("me")[0] == 200 else (y, x)
+        eve = through(other, eve)
+        revoke(stays)
     has_ended = within(65, lambda: eve.publish("news", "hello")[0] in (401, 503), 1)
-    finish(has_ended, f"a minute later the revoked token gets {eve.publish('news', 'hello')[0]} on y: {y.health()}")
+    finish(
+        has_ended, f"a minute later the revoked token gets {eve.publish('news', 'hello')[0]}: {x.health()} {y.health()}"
+    )

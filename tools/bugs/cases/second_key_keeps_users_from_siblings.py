@@ -43,7 +43,7 @@ def start() -> None:
 
 
 with OperatedNetwork() as net:
-    net.mixed_stores() if "--revoked" in sys.argv else net.stores()
+    net.mixed_stores() if IS_REVOKED else net.stores()
     net.program = old_release() if IS_REVOKED else BINARY
     x = relay(net, "x")
     ada, eve = Person(x, "ada"), Person(x, "eve")

@@ -102,8 +102,12 @@ impl Caller {
             }
             Call::CloseSignUps {} | Call::RemoveSubscription { .. } => {
                 let news = chat.service.users.await_news().await;
-                let answer = news.and(self.ask(call).await)?;
-                chat.service.users.await_stored().await.map(|()| answer)
+                let answer = news.and(self.ask(call).await);
+                // A retry finds nothing left to remove, though the network may still lack that.
+                if answer.as_ref().err().is_none_or(|it| it.code == Code::NotFound) {
+                    chat.service.users.await_stored().await?;
+                }
+                answer
             }
             Call::SignUpLink { .. } => {
                 let answer: Value = self.ask(call).await?;
@@ -118,7 +122,11 @@ impl Caller {
                 let answer = self.run(call).await?;
                 return self.await_key().await.map(|()| answer);
             }
-            call => return self.run(call).await,
+            call if call.only_reads() => return self.run(call).await,
+            call => {
+                let answer = self.run(call).await?;
+                return chat.service.users.share_account(user).await.map(|()| answer);
+            }
         };
         answer.map(Json::from)
     }

@@ -155,11 +155,17 @@ impl Chat {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
             saved = if refusal.message.starts_with(rooms::UNSAVED) { Err(refusal) } else { Ok(()) };
         }
-        // Only a client that numbers its tries can get the token later.
-        saved
-            .and(self.service.users.share().await)
-            .or_else(|it| attempt.map_or(Ok(()), |_| Err(it)))?;
-        Ok(json!({ "user": user.name, "token": token }))
+        let mut answer = json!({ "user": user.name, "token": token });
+        match saved.and(self.service.users.share().await) {
+            Ok(()) => {}
+            Err(refusal) if attempt.is_some() => return Err(refusal),
+            // Only a client that numbers its tries can get the token later.
+            Err(_) => {
+                answer["warning"] =
+                    "the network has yet to store this user, so only this node knows her".into()
+            }
+        }
+        Ok(answer)
     }
 
     fn errands(self: &Arc<Self>) -> mpsc::UnboundedSender<Errand> {

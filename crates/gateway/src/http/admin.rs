@@ -98,7 +98,7 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
     // A sibling may have given that name away.
     _ = admin.service()?.users.await_news().await;
     let (profile, token) = on_disk(admin.clone(), |users| users.create(profile)).await?;
-    admin.service()?.share_token(users::hash(&token.0)).await?;
+    admin.service()?.share_user(users::hash(&token.0)).await?;
     let mut user = json!(profile);
     user["token"] = json!(token);
     Ok((StatusCode::CREATED, Json(user)))
@@ -128,12 +128,23 @@ pub async fn reset_user(admin: Admin, uri: Uri) -> Result<Json<Value>> {
 pub async fn set_quota(admin: Admin, uri: Uri, body: Body) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
     let quota: Quota = admin.json(body).await?;
-    on_disk(admin, move |users| users.set_quota(&name, quota)).await?;
+    // A sibling may have added her, or changed her quota.
+    _ = admin.service()?.users.await_news().await;
+    on_disk(admin.clone(), move |users| users.set_quota(&name, quota)).await?;
+    admin.service()?.users.share().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn confirm_users(admin: Admin) -> Result<StatusCode> {
-    admin.service()?.confirm_users().await?;
+pub async fn confirm_users(admin: Admin, body: Body) -> Result<StatusCode> {
+    #[derive(Default, serde::Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Fields {
+        alone: bool,
+    }
+    let body = extract::body(body, 1 << 10).await?;
+    let fields = (!body.is_empty()).then(|| serde_json::from_slice(&body));
+    let Fields { alone } = fields.transpose().map_err(invalid)?.unwrap_or_default();
+    admin.service()?.confirm_users(alone).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -72,6 +72,16 @@ async fn warning(node: &Node) -> String {
     send(node.anonymous(Method::GET, "/v1/health")).await.1["warning"].as_str().unwrap_or("").into()
 }
 
+fn set_admin_token(node: &Node, keep: bool) -> anyhow::Result<bool> {
+    let home = node.home.path();
+    node.config.set_admin_token((home, &home.join("data")), &IDENTITY, keep)
+}
+
+async fn revoke_in_an_outage(node: &Node, name: &str) {
+    let refusal = node.endpoint(TOKEN).revoke_user(name).await.unwrap_err().to_string();
+    assert!(refusal.contains(client::REVOCATIONS_OWED), "{refusal}");
+}
+
 async fn owes_revocations(node: &Node, admin: &str) -> bool {
     node.endpoint(&with_pass(node, admin)).status().await.unwrap().other["revocations_owed"] == true
 }
@@ -297,12 +307,12 @@ async fn an_admin_token_that_an_earlier_release_replaced_stays_out() {
     assert!(warning(&node).await.contains("ledgerpost admin-token"));
 
     for keep in [true, false] {
-        node.config.set_admin_token(node.home.path(), &IDENTITY, keep).unwrap();
+        set_admin_token(&node, keep).unwrap();
         eventually(async || read(&node, &token_in(&path)).await == 200).await;
         assert_eq!(read(&node, &old).await, if keep { 200 } else { 401 });
     }
     fs::write(&path, last).unwrap();
-    node.config.set_admin_token(node.home.path(), &IDENTITY, true).unwrap_err();
+    set_admin_token(&node, true).unwrap_err();
 }
 
 /// Replaces the admin token after `before`, and puts a backup from before that on a new machine.
@@ -323,7 +333,7 @@ async fn an_admin_token_that_was_replaced_with_an_empty_data_folder_stays_out() 
     let mut node = Node::start();
     let lose_data = async |node: &mut Node| {
         empty_data(node);
-        node.config.set_admin_token(node.home.path(), &IDENTITY, true).unwrap();
+        set_admin_token(&node, true).unwrap();
         node.restart();
     };
     replace_and_restore(&mut node, lose_data).await;
@@ -403,7 +413,7 @@ async fn a_revocation_works_at_once_and_is_owed_across_restarts_until_the_networ
     let eve = node.user("eve", 1000).await;
     node.core().exposes_users = true;
     node.core().refusal = Some(base::Refusal::Unreachable);
-    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    revoke_in_an_outage(&node, "eve").await;
     node.launch();
     assert_eq!(read(&node, &eve).await, 401);
     assert!(owes_revocations(&node, TOKEN).await);
@@ -414,6 +424,27 @@ async fn a_revocation_works_at_once_and_is_owed_across_restarts_until_the_networ
     node.restart();
     assert_eq!((read(&node, &eve).await, owes_revocations(&node, TOKEN).await), (401, false));
     assert_eq!(node.core().publishes, 0);
+}
+
+#[tokio::test]
+async fn no_change_of_users_succeeds_while_only_the_disk_has_it() {
+    let node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    node.core().exposes_users = true;
+    node.core().publish_refusal = Some(base::Refusal::Unreachable);
+    let (admin, ada) =
+        (node.endpoint(TOKEN), client::User { name: "ada".into(), rate: None, burst: None });
+    let (added, quota, reset) = tokio::join!(
+        admin.create_user(&ada),
+        admin.set_quota("eve", Some(1), None),
+        admin.reset_user("eve")
+    );
+    for refusal in [added.unwrap_err(), quota.unwrap_err(), reset.unwrap_err()] {
+        assert!(refusal.to_string().contains("the network has"), "{refusal}");
+    }
+    assert_eq!(read(&node, &eve).await, 401);
+    node.core().publish_refusal = None;
+    admin.create_user(&ada).await.unwrap();
 }
 
 #[tokio::test]
@@ -440,7 +471,7 @@ async fn a_revocation_that_a_failed_publish_left_in_history_is_still_owed() {
     node.user("eve", 1000).await;
     node.core().exposes_users = true;
     node.core().publish_refusal = Some(base::Refusal::Unreachable);
-    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    revoke_in_an_outage(&node, "eve").await;
     for _ in 0..2 {
         let tries = node.core().publishes;
         let is_retried = async || {

@@ -25,7 +25,8 @@ pub struct Args {
 pub async fn run(Args { keep, target }: Args) -> Result<()> {
     let config = target.local_config()?;
     let key = config.resolve(&config.key);
-    let set = config.api.set_admin_token(&config.home, &read_key(&key)?, keep);
+    let data = config.resolve(&config.data);
+    let set = config.api.set_admin_token((&config.home, &data), &read_key(&key)?, keep);
     // Root may have written them.
     let token = config.resolve(&config.api.token_file);
     let files = [users::USERS_FILE, users::USERS_KEY_FILE].map(|it| config.home.join(it));

@@ -1,5 +1,6 @@
 //! `ledgerpost sibling`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -103,6 +104,11 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             (json!({ "removed": node }), text.into())
         }
     };
+    let listed = target.endpoint()?.status().await.map(|it| it.siblings).unwrap_or_default();
+    if BTreeSet::from_iter(listed.iter().map(|it| it.url.to_ascii_lowercase())).len() < listed.len()
+    {
+        eprintln!("warning: {}", client::SHARED_URL);
+    }
     if format.json { print::json(&done) } else { Ok(say!("{text}")?) }
 }
 

@@ -93,9 +93,10 @@ impl Target {
         self.api.is_some()
     }
 
-    /// Whether a flag names an API but no config.
+    /// Whether an API is named, and no flag names a config.
     pub fn is_remote(&self) -> bool {
-        self.api.is_some() && self.config.is_none()
+        let has_api = self.api.is_some() || variable("LEDGERPOST_API").is_some();
+        has_api && self.config.is_none() && self.dir.is_none()
     }
 }
 

@@ -43,7 +43,11 @@ enum Action {
         read: Option<Size>,
     },
     /// Says that the users are right after a backup was restored, which lets them in.
-    Confirm,
+    Confirm {
+        /// Says too that no sibling is left, for a node that lacks their secret.
+        #[arg(long)]
+        alone: bool,
+    },
     /// Ends all of a user's tokens, and prints the code of a link by which she gets another, with the same account.
     Reset { name: String },
     /// Ends a user's token and its open connections.
@@ -71,8 +75,11 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             }
             Ok(say!("Set the quota of {}.", safe(&name))?)
         }
-        Action::Confirm => {
-            endpoint.confirm_users().await?;
+        Action::Confirm { alone } => {
+            match alone {
+                true => endpoint.confirm_users_alone().await?,
+                false => endpoint.confirm_users().await?,
+            }
             if format.json {
                 print::json(&json!({ "confirmed": true }))
             } else {
@@ -81,9 +88,6 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         }
         Action::Reset { name } => {
             let reset = endpoint.reset_user(&name).await?;
-            if is_owed(&endpoint).await {
-                eprintln!("warning: {}", client::REVOCATIONS_OWED);
-            }
             if format.json {
                 return print::json(&reset);
             }
@@ -95,8 +99,10 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             Ok(say!("{}", safe(&reset.code))?)
         }
         Action::Revoke { name } => {
-            endpoint.revoke_user(&name).await?;
-            let owed = is_owed(&endpoint).await;
+            let owed = match endpoint.revoke_user(&name).await {
+                Err(client::Error::Refused(it)) if it.message == client::REVOCATIONS_OWED => true,
+                result => result.map(|()| false)?,
+            };
             if format.json {
                 return print::json(&json!({ "revoked": name, "owed": owed }));
             }
@@ -109,15 +115,6 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             )?)
         }
     }
-}
-
-/// Whether the network may lack a revocation.
-async fn is_owed(endpoint: &client::Endpoint) -> bool {
-    endpoint
-        .status()
-        .await
-        .ok()
-        .is_none_or(|it| it.other.get("revocations_owed") == Some(&true.into()))
 }
 
 fn list(Accounts { mut users, admin_used, disclosures, .. }: Accounts) -> Result<()> {

@@ -13,9 +13,10 @@ mod user_file;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use base::{Identity, NodeId};
+use base::{Identity, NodeId, Stamp};
 
-use crate::log::{Id, Log, Record, hash};
+use crate::log::{Id, Log, Record, Replica, hash};
+use crate::users::USAGE_FILE;
 use crate::{ACCOUNTS_FILE, KEYS_FOLDER};
 use marks::{AdminMarks, Mark};
 use revoked_tokens::RevokedTokens;
@@ -27,12 +28,30 @@ const KNOWN_STORES_FILE: &str = "known-stores";
 #[derive(Default)]
 pub struct Legacy {
     /// The revocations come first.
-    pub records: Vec<Record>,
+    records: Vec<Record>,
     pub has_file: bool,
     /// Its users may have been revoked since, with no trace.
-    pub is_suspect: bool,
+    is_suspect: bool,
     /// The node has run, but not last in this very folder. So it may have run a later release since.
-    pub is_copy: bool,
+    is_copy: bool,
+    /// The files have all that the node did until then. A disk that is rolled back keeps such times.
+    written_at: Option<Stamp>,
+}
+
+impl Legacy {
+    pub fn add_to(&self, replica: &mut Replica) {
+        for record in &self.records {
+            replica.insert(&record.encode(), matches!(record, Record::End(_)));
+        }
+        replica.standing.is_suspect |= self.is_suspect;
+    }
+
+    /// For a folder that has had no key of the log. Its admin token may be one that was made just now.
+    pub fn date(&self, replica: &mut Replica, is_token_fresh: bool) {
+        let since = if self.is_copy && !is_token_fresh { Some(Stamp(0)) } else { self.written_at };
+        // One with suspect users waits for the operator anyway, and keeps its links.
+        since.into_iter().filter(|_| !self.is_suspect).for_each(|it| replica.backdate(it));
+    }
 }
 
 /// The name of the topic in which those releases keep a node's revocations, as bare hashes.
@@ -58,6 +77,7 @@ pub fn read(home: &Path, data: &Path, log: &Log, node: NodeId, admin: Id) -> Res
     if has_admin && !legacy.has_file {
         return Ok(legacy);
     }
+    legacy.written_at = last_write(home, data);
     let mark = Mark::find(home);
     let list =
         RevokedTokens::read(data, &mark).context("cannot read the list of revoked tokens")?;
@@ -85,6 +105,20 @@ pub fn read(home: &Path, data: &Path, log: &Log, node: NodeId, admin: Id) -> Res
         legacy.records.extend(records);
     }
     Ok(legacy)
+}
+
+/// Among the files that no start touches before it has opened its users.
+fn last_write(home: &Path, data: &Path) -> Option<Stamp> {
+    let keys =
+        data.join(KEYS_FOLDER).read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let others = [
+        home.join(FILE),
+        data.join(revoked_tokens::NOTE),
+        data.join(USAGE_FILE),
+        data.join(KEYS_FOLDER),
+    ];
+    let latest = keys.chain(others).filter_map(|it| it.metadata().ok()?.modified().ok()).max()?;
+    Some(Stamp(0) + latest.duration_since(std::time::UNIX_EPOCH).ok()?)
 }
 
 /// The users in that file, revoked ones too.

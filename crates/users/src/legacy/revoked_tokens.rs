@@ -17,6 +17,7 @@ use serde::Deserialize;
 use super::marks::Mark;
 use crate::log::Id;
 
+pub const NOTE: &str = "users-written";
 /// In place of the time, while the node changed the file.
 const CHANGING: &str = "00000000000000000000.000000000";
 
@@ -51,7 +52,7 @@ pub struct RevokedTokens {
 
 impl RevokedTokens {
     pub fn read(data: &Path, mark: &Mark) -> io::Result<Self> {
-        let note = data.join("users-written");
+        let note = data.join(NOTE);
         let listed = durable::read_if_there(&data.join("revoked-tokens"))?.unwrap_or_default();
         let noted = durable::read_if_there(&note)?.unwrap_or_default();
         let (text, noted) = (String::from_utf8_lossy(&listed), String::from_utf8_lossy(&noted));

@@ -4,14 +4,16 @@
 //! finds its copy publishes the handover again, waits until that is stored, reads, and only then changes over.
 //! So no message has the next secret before every reader can find the handover. And of a revocation through
 //! the removed node, which also reads once it has stored that, either it or the handover is seen.
+//!
+//! The log keeps each handover, and nodes publish it again for good. So a folder from before finds it, however old.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Identity, NodeId, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
-use super::seal::Secret;
-use super::{Id, Key};
+use super::seal::{Content, Secret};
+use super::{Id, Key, Log, Record, Subject};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
@@ -35,6 +37,17 @@ impl Handover {
         self.copies.contains_key(&node)
     }
 
+    /// Whether it says only that the secret has changed.
+    pub fn is_bare(&self) -> bool {
+        self.copies.is_empty()
+    }
+
+    /// What the log keeps of it, if it was under the key with the id `old`.
+    pub fn record(&self, old: Id) -> Record {
+        let value = codec::encode(&(old, self));
+        Record::Setting { subject: Subject::Handover, id: self.next, version: Stamp(0), value }
+    }
+
     /// Whether the node that stays has no siblings any more.
     pub fn is_sole(&self) -> bool {
         self.copies.len() == 1
@@ -54,6 +67,25 @@ impl Handover {
 }
 
 impl Key {
+    /// A message for each secret that it has replaced, with the handover that leads on from there. That is a
+    /// [bare](Handover::is_bare) one if the `log` has none. One under this key goes with them.
+    pub(super) fn handovers(&self, log: &Log, from: NodeId) -> Vec<Vec<u8>> {
+        let (mut chain, mut next) = (BTreeMap::new(), self.id());
+        while let Some((_, value)) = log.setting(Subject::Handover, next)
+            && let Ok((old, handover)) = codec::decode::<(Id, Handover)>(value)
+            && chain.insert(old, handover).is_none()
+        {
+            next = old;
+        }
+        let message = |secret: &Secret| {
+            let bare = || Handover { from, next: self.id(), copies: BTreeMap::new() };
+            let handover = Some(chain.remove(&secret.id()).unwrap_or_else(bare));
+            secret.seal(codec::encode(&Content { handover, ..Content::default() }))
+        };
+        let present = self.former.first().map(|_| self.seal(&Content::default()));
+        present.into_iter().chain(self.former.iter().map(message)).collect()
+    }
+
     /// Whether it has this id, or one that it has replaced had.
     pub(super) fn has_had(&self, id: Id) -> bool {
         self.former.iter().chain([&self.secret]).any(|it| it.id() == id)

@@ -6,9 +6,12 @@
 //! | `record` | what the log holds |
 //! | `seal` | its secret, its topics, and the messages in them |
 //! | `handover` | how that secret changes when a sibling is removed |
+//! | `age`, `parted` | two ways in which a read can miss records: they have expired, or are under another secret |
 //! | `replica` | one node's copy: what the network lacks, and whether the copy lacks anything |
 
+mod age;
 mod handover;
+mod parted;
 mod record;
 mod replica;
 mod seal;
@@ -21,6 +24,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{NodeId, Set, Stamp};
 use rooms::{AccountId, Stay};
 
+pub use age::Time;
+pub use parted::FAREWELL;
 pub use record::{
     ADMIN, Account, AdminToken, Device, Id, Link, Person, Record, Sibling, Subject, hash,
 };
@@ -186,6 +191,10 @@ impl Log {
         self.siblings().any(|(_, it)| it.node == node)
     }
 
+    pub fn has_removed(&self, node: NodeId) -> bool {
+        self.all_siblings().any(|it| it.node == node) && !self.has_sibling(node)
+    }
+
     /// Ended or not.
     pub fn person(&self, id: Id) -> Option<&Person> {
         self.view.people.get(&id)
@@ -240,6 +249,14 @@ impl Log {
         self.link(code).is_some_and(|it| others < it.uses as usize)
     }
 
+    /// The claims that stand, though they have made no user.
+    pub fn unredeemed_claims(&self) -> impl Iterator<Item = Id> {
+        let by_token = self.view.uses.values().flatten();
+        let open =
+            by_token.filter(|(token, _)| self.device(**token).is_none() && !self.is_ended(**token));
+        open.flat_map(|(_, claims)| claims.iter().copied())
+    }
+
     /// All that a user has had.
     pub fn accounts(&self, user: Id) -> impl Iterator<Item = &Account> {
         self.view.accounts.get(&user).into_iter().flatten()
@@ -285,6 +302,16 @@ impl Log {
     pub fn setting(&self, subject: Subject, id: Id) -> Option<(Stamp, &[u8])> {
         let (version, value) = self.view.settings.get(&subject)?.get(&id)?;
         (!self.is_ended(id)).then_some((*version, value))
+    }
+
+    /// The records by which the settings of `other` hold here too, whatever their versions.
+    pub fn overrule(&self, subject: Subject, other: &Self) -> Vec<Record> {
+        let theirs = other.view.settings.get(&subject).into_iter().flatten();
+        let differs = |id, value: &[u8]| self.setting(subject, id).is_some_and(|it| it.1 != value);
+        let rivals = theirs.filter(|(id, (_, value))| differs(**id, value));
+        rivals
+            .map(|(id, (version, value))| self.change(subject, *id, value.clone(), *version))
+            .collect()
     }
 
     pub fn settings(&self, subject: Subject) -> impl Iterator<Item = &[u8]> {

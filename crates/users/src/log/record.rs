@@ -179,6 +179,10 @@ pub enum Subject {
     AccountSeed,
     /// By the user's id. Its version is the time at which an account of hers was last exported.
     Export,
+    /// By the id of a key: the id of the one before it, and the handover between them.
+    Handover,
+    /// By a sibling's key: its admin's name, which no user gets.
+    AdminName,
 }
 
 impl Record {

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Stamp};
 
+use super::age::{Renewals, Time};
 use super::handover::Handover;
+use super::parted::{Authors, FAREWELL};
 use super::seal::Content;
 use super::{ADMIN, Id, Key, Log, MAX_RECORD, Record, Sibling, Subject};
 
@@ -31,14 +33,17 @@ pub struct Replica {
     due: BTreeSet<usize>,
     /// The time of the renewal that they complete.
     renewing: Option<Stamp>,
-    /// That of the latest renewal in the network.
-    renewed: Stamp,
+    /// Those in the network.
+    renewals: Renewals,
     /// That of the latest message of this node's that no key opens, or of a sibling's that leads to another key.
     unopened: Stamp,
+    /// This node has said [`FAREWELL`] to these topics, or has lost to a sibling whose removal crossed its own.
+    must_rejoin: bool,
+    authors: Authors,
     /// The places that this run has found in the network, until the copy has been whole.
     found: Option<BTreeSet<usize>>,
     /// Other nodes' messages. They wait for the read's end, which may show that a node was removed.
-    unjudged: Vec<Foreign>,
+    unjudged: Vec<Message>,
     /// The nodes that have written under the present key.
     writers: BTreeSet<NodeId>,
     /// Those that were read under the present key, by the ids of the next.
@@ -50,21 +55,24 @@ pub struct Replica {
     is_waived: bool,
 }
 
-struct Foreign {
+/// One that has been opened.
+struct Message {
     origin: Option<NodeId>,
     sent_at: Stamp,
     content: Content,
-    /// Its secret has been replaced.
-    is_former: bool,
+    /// The id of its key, if that has been replaced.
+    former: Option<Id>,
+    /// That is the key which seals, the only one that a new sibling gets.
+    is_current: bool,
 }
 
 /// What a disk knows of its own copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Standing {
     /// It has all that the network had stored by then.
-    pub whole_at: Stamp,
-    /// It has users from an earlier release's backup, and nothing tells who was revoked since. Or a sibling
-    /// has removed this node, and revokes under a secret of its own.
+    pub whole_at: Time,
+    /// It has users from an earlier release's backup, and nothing tells who was revoked since. Or a sibling's
+    /// removal has crossed this node's, and it revokes under a secret of its own.
     pub is_suspect: bool,
 }
 
@@ -79,13 +87,15 @@ pub enum Doubt {
     Unopened,
     /// The secret has changed, and this node was not given the next.
     Replaced,
+    /// It would be `Expired` or `Unopened`, but there are siblings that go on revoking under another secret.
+    Parted,
 }
 
 /// A whole read that is under way.
 pub struct Read {
-    began: Stamp,
-    /// Only a renewal that had been seen by then counts. Of a later one, a part may have come behind the read.
-    renewed: Stamp,
+    began: Time,
+    /// So many had been seen by then. Of a later one, a part may have come behind the read.
+    renewals: usize,
     follows_handover: bool,
 }
 
@@ -100,6 +110,12 @@ pub struct Letter {
     is_handover: bool,
 }
 
+impl Standing {
+    pub fn at(whole_at: impl Into<Time>) -> Self {
+        Self { whole_at: whole_at.into(), is_suspect: false }
+    }
+}
+
 impl Replica {
     pub fn new(identity: Identity, keys: Vec<Key>, standing: Standing) -> Self {
         assert!(!keys.is_empty());
@@ -111,8 +127,10 @@ impl Replica {
             owed: BTreeSet::new(),
             due: BTreeSet::new(),
             renewing: None,
-            renewed: Stamp(0),
+            renewals: Renewals::default(),
             unopened: Stamp(0),
+            must_rejoin: false,
+            authors: Authors::default(),
             found: Some(BTreeSet::new()),
             unjudged: Vec::new(),
             writers: BTreeSet::new(),
@@ -149,6 +167,7 @@ impl Replica {
 
     pub fn doubt(&self) -> Option<Doubt> {
         match self.doubt {
+            Some(Doubt::Parted) => self.doubt,
             _ if self.standing.is_suspect => Some(Doubt::Suspect),
             Some(Doubt::Unread) if self.is_waived => None,
             doubt => doubt,
@@ -165,9 +184,10 @@ impl Replica {
         self.is_waived = true;
     }
 
-    /// Its key is new, but the node may have had another, whose log the network has forgotten.
-    pub fn forget_age(&mut self) {
-        (self.keys[0].made, self.standing.whole_at) = (Stamp(0), Stamp(0));
+    /// Its key is new, but the node may have had another, whose log the network has forgotten, at any time `since`.
+    pub fn backdate(&mut self, since: Stamp) {
+        self.keys[0].made = self.keys[0].made.min(since);
+        self.standing.whole_at = self.keys[0].made.into();
     }
 
     /// Whether it is trusted only while it is read again and again.
@@ -188,16 +208,30 @@ impl Replica {
     }
 
     /// Takes the operator's word that the copy lacks no `End`. Another read should follow.
-    pub fn confirm(&mut self, now: Stamp) {
+    pub fn confirm(&mut self, now: impl Into<Time>) {
         self.accept_unopened();
-        self.standing = Standing { whole_at: now, is_suspect: false };
+        self.standing.is_suspect = false;
+        // Otherwise the read must still be able to find that the node has been parted from its siblings.
+        if self.doubt != Some(Doubt::Unread) {
+            self.standing.whole_at = now.into();
+        }
         (self.doubt, self.is_waived) = (self.doubt.and(Some(Doubt::Unread)), true);
     }
 
+    /// The doubt, if the operator's word would leave the node deaf to what its siblings revoke.
+    pub fn lacks_secret(&self) -> Option<Doubt> {
+        self.doubt.filter(|it| matches!(it, Doubt::Replaced | Doubt::Parted))
+    }
+
+    /// Whether a sibling writes what this node cannot read. It may be the one that has lost its secret.
+    pub fn has_parted_sibling(&self, retention: Duration) -> bool {
+        self.authors.parted(retention).any(|it| self.log.has_sibling(it))
+    }
+
     /// Whether it may lack a record that no read will bring.
-    pub fn may_stay_short(&self, now: Stamp, retention: Duration) -> bool {
+    pub fn may_stay_short(&self, now: Time, retention: Duration) -> bool {
         match self.doubt {
-            Some(Doubt::Unread) => !is_recent(self.standing.whole_at, now, retention),
+            Some(Doubt::Unread) => !self.standing.whole_at.is_recent(now, retention),
             doubt => doubt.is_some(),
         }
     }
@@ -206,91 +240,127 @@ impl Replica {
         self.unopened > self.log.setting(Subject::Confirmation, ADMIN).map_or(Stamp(0), |it| it.0)
     }
 
-    pub fn begin_read(&self, now: Stamp) -> Read {
+    pub fn begin_read(&self, now: impl Into<Time>) -> Read {
         let follows_handover = matches!(self.change, Some((_, true)));
-        Read { began: now, renewed: self.renewed, follows_handover }
+        Read { began: now.into(), renewals: self.renewals.count(), follows_handover }
     }
 
     /// Takes a message of one of the topics, with its `origin` if that has signed it. Anybody who has had the
-    /// first node's key can name those, so one that no key opens matters only if it is this node's own.
+    /// first node's key can name those, so one that no key opens raises no doubt unless it is this node's own.
     pub fn on_message(&mut self, payload: &[u8], sent_at: Stamp, origin: Option<NodeId>) {
         let is_own = origin == Some(self.identity.id());
-        let present = self.keys.iter().find_map(|key| key.open(payload));
-        let is_former = present.is_none();
-        let Some(content) = present.or_else(|| self.keys[0].open_former(payload)) else {
+        let present = self
+            .keys
+            .iter()
+            .enumerate()
+            .find_map(|(at, key)| Some((None, at == 0, key.open(payload)?)));
+        let former = || self.keys[0].open_former(payload).map(|(id, it)| (Some(id), false, it));
+        let opened = present.or_else(former);
+        if let Some(node) = origin.filter(|_| !is_own) {
+            self.authors.note(node, sent_at, opened.is_some());
+        }
+        let Some((former, is_current, content)) = opened else {
             self.unopened = self.unopened.max(if is_own { sent_at } else { Stamp(0) });
+            self.must_rejoin |= is_own && payload == FAREWELL;
             return;
         };
-        if let Some(handover) = content.handover.as_ref().filter(|_| !is_former) {
+        if let Some(handover) = content.handover.as_ref().filter(|_| former.is_none())
+            && !(handover.is_bare() && self.handovers.contains_key(&handover.next))
+        {
             self.handovers.insert(handover.next, handover.clone());
         }
-        self.writers.extend(origin.filter(|_| !is_former));
-        let was_sibling = |node| self.log.all_siblings().any(|it| it.node == node);
-        let is_removed = |node| was_sibling(node) && !self.log.has_sibling(node);
+        self.writers.extend(origin.filter(|_| former.is_none()));
+        let message = Message { origin, sent_at, content, former, is_current };
         if is_own {
-            self.take(content, is_former);
-        } else if !(is_former && origin.is_none_or(is_removed)) {
-            self.unjudged.push(Foreign { origin, sent_at, content, is_former });
+            self.take(message);
+        } else if !(former.is_some() && origin.is_none_or(|it| self.log.has_removed(it))) {
+            self.unjudged.push(message);
         }
     }
 
-    fn take(&mut self, content: Content, is_former: bool) {
+    fn take(&mut self, Message { content, former, is_current, .. }: Message) {
         for record in content.records {
             let (place, _) = self.log.insert(&record);
-            self.found.iter_mut().filter(|_| !is_former).for_each(|it| _ = it.insert(place));
+            self.found.iter_mut().filter(|_| is_current).for_each(|it| _ = it.insert(place));
         }
-        self.renewed = self.renewed.max(content.renewal.filter(|_| !is_former).unwrap_or_default());
+        match (former, content.handover, content.renewal) {
+            (Some(old), Some(it), _) if !it.is_bare() && self.keys[0].has_had(it.next) => {
+                self.insert(&it.record(old).encode(), true);
+            }
+            (_, _, Some(date)) if is_current => self.renewals.note(date),
+            _ => {}
+        }
     }
 
     /// Takes the messages that have waited. Under a former secret only siblings may write, who had yet to learn
     /// of the change.
     fn take_unjudged(&mut self) {
         let all = std::mem::take(&mut self.unjudged).into_iter();
-        let (former, present): (Vec<_>, Vec<_>) = all.partition(|it| it.is_former);
-        present.into_iter().for_each(|it| self.take(it.content, false));
-        for Foreign { origin, sent_at, content, .. } in former {
-            if origin.is_some_and(|it| self.log.has_sibling(it)) {
+        let (former, present): (Vec<_>, Vec<_>) = all.partition(|it| it.former.is_some());
+        present.into_iter().for_each(|it| self.take(it));
+        for message in former {
+            if message.origin.is_some_and(|it| self.log.has_sibling(it)) {
                 // Two removals have crossed, so that sibling writes under a secret of its own.
-                if content.handover.as_ref().is_some_and(|it| !self.keys[0].has_had(it.next)) {
-                    self.unopened = self.unopened.max(sent_at);
+                let handover = message.content.handover.as_ref();
+                if let Some(rival) =
+                    handover.filter(|it| !it.is_bare() && !self.keys[0].has_had(it.next))
+                {
+                    self.unopened = self.unopened.max(message.sent_at);
+                    // Were both confirmed, they would list each other and hear nothing.
+                    let own = self.identity.id();
+                    self.must_rejoin |= !rival.has_heir(own) || rival.from < own;
                 }
-                self.take(content, true);
+                self.take(message);
             }
         }
     }
 
     /// Two topics have been read to their ends. Returns false if it takes another read to tell. That begins at
     /// the topics' starts if the key has changed.
-    pub fn end_read(&mut self, read: Read, now: Stamp, retention: Duration) -> bool {
+    pub fn end_read(&mut self, read: Read, now: impl Into<Time>, retention: Duration) -> bool {
         if self.change.is_some() || !self.handovers.is_empty() {
             return self.follow_handover(&read);
         }
         self.take_unjudged();
-        let is_recent = |at| is_recent(at, now, retention);
+        let now = now.into();
         if !self.is_whole() || self.log.is_shared() {
-            if self.has_unopened() {
-                self.doubt = Some(Doubt::Unopened);
-            } else if self.is_waived || is_recent(self.standing.whole_at.max(read.renewed)) {
-                self.doubt = None;
-            } else if is_recent(self.renewed) {
-                return false;
-            } else {
-                self.doubt = Some(Doubt::Expired);
-            }
+            let vouch = |count| self.renewals.vouch(count, now, retention);
+            let is_recent =
+                self.standing.whole_at.is_recent(now, retention) || vouch(read.renewals);
+            let mut others = self.authors.parted(retention).filter(|it| !self.log.has_removed(*it));
+            let is_parted = self.must_rejoin || others.next().is_some();
+            drop(others);
+            self.doubt = match (self.has_unopened(), is_recent) {
+                (false, true) => None,
+                (false, false) if vouch(usize::MAX) => return false,
+                _ if is_parted => Some(Doubt::Parted),
+                (true, _) => Some(Doubt::Unopened),
+                (false, false) => (!self.is_waived).then_some(Doubt::Expired),
+            };
             if !self.is_whole() {
                 return true;
             }
         }
-        (self.standing.whole_at, self.is_waived) = (read.began, false);
-        let is_renewal_due = now - self.renewed.max(self.keys[0].made) > retention / 8;
+        let began = read.began.as_of(now);
+        (self.standing.whole_at, self.is_waived) = (began, false);
         let found = self.found.take();
-        if is_renewal_due && self.renewing.is_none() && self.due.is_empty() {
+        let is_idle = self.renewing.is_none() && self.due.is_empty();
+        if is_idle && self.renewals.is_due(now.wall, retention) {
             self.publish_again(|_| true);
-            self.renewing = (!self.due.is_empty() || !self.owed.is_empty()).then_some(read.began);
+            self.renewing = (!self.due.is_empty() || !self.owed.is_empty()).then_some(began.wall);
         } else if let Some(found) = found {
             self.publish_again(|place| !found.contains(&place));
         }
         true
+    }
+
+    /// What a folder with an earlier key must find in the network, each with the key of its topics.
+    pub fn reminders(&self) -> Vec<(Key, Vec<u8>)> {
+        let key = &self.keys[0];
+        let handovers = key.handovers(&self.log, self.identity.id());
+        let has_joined = self.log.has_sibling(self.identity.id()) && !key.is_of(&self.identity);
+        let farewell = has_joined.then(|| (Key::blank(&self.identity), FAREWELL.to_vec()));
+        handovers.into_iter().map(|it| (key.clone(), it)).chain(farewell).collect()
     }
 
     /// Begins to change the secret, so that only these nodes know the next. The copy must be whole.
@@ -325,28 +395,27 @@ impl Replica {
         let key = open(&handover).expect("it has opened before");
         // What a copy that was whole just now finds of a removed node, that has written just now. Any other cannot
         // tell when, and needs a renewal by one that could. It takes nothing yet, since more removals may follow.
-        let is_lost = |it: &Foreign| {
+        let is_lost = |it: &Message| {
             it.origin.is_none_or(|node| !handover.has_heir(node))
                 && it.content.records.iter().any(|record| !self.log.records.contains(&record[..]))
         };
         if self.is_whole() {
             self.take_unjudged();
         } else if self.unjudged.iter().any(is_lost) {
-            self.standing.whole_at = Stamp(0);
+            self.standing.whole_at = Time::default();
         }
         let is_out = |node| handover.is_sole() || !handover.has_heir(node);
         let out = self.log.siblings().filter(|(_, it)| is_out(it.node)).map(|(id, _)| id);
         Vec::from_iter(out).into_iter().for_each(|id| self.add(&Record::End(id)));
-        // Of two that remove each other, at least one finds both handovers. They must not both go on.
-        self.standing.is_suspect |=
-            self.handovers.values().any(|it| !it.has_heir(self.identity.id()));
+        // Of two removals that cross, at least one finds both handovers. The other may have gone on, and revoked.
+        self.standing.is_suspect |= self.handovers.keys().any(|next| *next != handover.next);
         self.change_key(key);
         false
     }
 
     /// Another copy of the log, which has only the network's, with no other key than this.
     pub fn trial(&self, key: Key) -> Self {
-        let standing = Standing { whole_at: key.made, is_suspect: false };
+        let standing = Standing::at(key.made);
         Self::new(self.identity.clone(), vec![key], standing)
     }
 
@@ -360,7 +429,7 @@ impl Replica {
     /// Makes its records part of the log of which `trial` has been read.
     pub fn join(&mut self, trial: &Self) {
         if trial.keys[0].id() != self.keys[0].id() {
-            self.standing = Standing { whole_at: trial.keys[0].made, is_suspect: false };
+            self.standing = Standing::at(trial.keys[0].made);
             self.change_key(trial.keys[0].clone().replacing(&self.keys));
             (self.doubt, self.is_waived, self.unopened) = (Some(Doubt::Unread), false, Stamp(0));
         }
@@ -370,7 +439,8 @@ impl Replica {
 
     fn change_key(&mut self, key: Key) {
         (self.keys, self.found) = (vec![key], Some(BTreeSet::new()));
-        (self.due, self.renewing, self.renewed) = Default::default();
+        (self.due, self.renewing, self.renewals) = Default::default();
+        (self.must_rejoin, self.authors) = Default::default();
         (self.unjudged, self.writers, self.handovers, self.change) = Default::default();
         // They may have been under the new one.
         self.unopened = Stamp(0);
@@ -387,9 +457,9 @@ impl Replica {
         self.renewing
     }
 
-    /// That of the latest one that is done.
-    pub fn renewed(&self) -> Stamp {
-        self.renewed
+    /// How many it knows to be done.
+    pub fn renewals(&self) -> usize {
+        self.renewals.count()
     }
 
     pub fn has_letter(&self) -> bool {
@@ -425,12 +495,8 @@ impl Replica {
         letter.due.iter().for_each(|place| _ = self.due.remove(place));
         self.found.iter_mut().for_each(|it| it.extend(&letter.owed));
         if let Some(began) = letter.renewal {
-            (self.renewed, self.renewing) = (self.renewed.max(began), None);
+            self.renewals.note(began);
+            self.renewing = None;
         }
     }
-}
-
-/// The rest of a retention is slack for clocks, and for the time between the copies of one message.
-fn is_recent(at: Stamp, now: Stamp, retention: Duration) -> bool {
-    now - at < retention - retention / 8
 }

@@ -51,7 +51,12 @@ impl Key {
 
     /// Whether its topics follow from this node's key.
     pub fn is_of(&self, identity: &Identity) -> bool {
-        self.log == Self::new(identity, [0; 32], Stamp(0)).log
+        self.log == Self::blank(identity).log
+    }
+
+    /// It only names the topics of this node's key.
+    pub fn blank(identity: &Identity) -> Self {
+        Self::new(identity, [0; 32], Stamp(0))
     }
 
     pub fn topics(&self) -> [String; TOPICS] {
@@ -109,9 +114,9 @@ impl Key {
         decode(&self.secret.open(message)?)
     }
 
-    /// The same for a message under a secret that it has replaced.
-    pub fn open_former(&self, message: &[u8]) -> Option<Content> {
-        decode(&self.former.iter().find_map(|it| it.open(message))?)
+    /// The same for a message under a secret that it has replaced, with the id of that.
+    pub fn open_former(&self, message: &[u8]) -> Option<(Id, Content)> {
+        self.former.iter().find_map(|it| Some((it.id(), decode(&it.open(message)?)?)))
     }
 
     pub fn seal_note(&self, note: Vec<u8>) -> Vec<u8> {

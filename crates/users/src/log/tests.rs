@@ -1,6 +1,7 @@
 //! Seeded races among replicas of one log, over topics that lose, delay and forget.
 
 mod siblings;
+mod trust;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,7 +31,7 @@ fn own() -> Option<NodeId> {
 }
 
 fn replica(secret: u8) -> Replica {
-    Replica::new(identity(0), vec![key(secret)], Standing { whole_at: START, is_suspect: false })
+    Replica::new(identity(0), vec![key(secret)], Standing::at(START))
 }
 
 fn id(number: u64) -> Id {
@@ -191,7 +192,7 @@ impl World {
             node.read = Some((read, began, topics));
             return;
         }
-        let is_old = self.now - node.replica.standing.whole_at > RETENTION;
+        let is_old = self.now - node.replica.standing.whole_at.wall > RETENTION;
         if !node.replica.end_read(read, self.now, RETENTION) || !node.replica.is_whole() {
             self.refused += usize::from(node.replica.doubt() == Some(Doubt::Expired));
             return;

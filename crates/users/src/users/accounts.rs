@@ -56,7 +56,9 @@ impl Users {
                 "the node is still loading your account; retry shortly",
             ));
         }
-        self.add(state, &[record(user, key, Account::NEW)])
+        self.add(state, &[record(user, key, Account::NEW)])?;
+        self.new_accounts.lock().insert(user.id, state.replica.log.len());
+        Ok(())
     }
 
     /// Puts another account in the place of theirs, whose key stays in the log.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NodeId, Stamp};
 
 use super::{NAME_RULE, Remedy, State, Users, admin, is_name, live};
-use crate::log::{AdminToken, Id, Log, Record, hash};
+use crate::log::{ADMIN, AdminToken, Id, Log, Record, hash};
 use crate::store::Store;
 use crate::{Config, Token, User, legacy};
 
@@ -67,14 +67,23 @@ impl Config {
 /// as its files tell.
 pub fn set_admin_token(
     config: &Config,
-    home: &Path,
+    (home, data): (&Path, &Path),
     identity: &Identity,
     keep: bool,
 ) -> Result<bool> {
     let ((mut store, mut replica), node) = (Store::load(home, identity)?, identity.id());
+    let old = config.admin_hash(home).map(|it| it.0);
+    // A first start can judge an earlier release's files only while the log has no admin token.
+    if latest(&replica.log, node).is_none() {
+        let token = old.as_ref().map_or(ADMIN, |it| *it);
+        let legacy = legacy::read(home, data, &replica.log, node, token)?;
+        legacy.add_to(&mut replica);
+        if !store.has_key {
+            legacy.date(&mut replica, !keep && config.token.is_none());
+        }
+    }
     // Nothing changes unless the log can be saved.
     store.save(&mut replica, &[])?;
-    let old = config.admin_hash(home).map(|it| it.0);
     let (old, new) = if keep || config.token.is_some() {
         (None, old?)
     } else {
@@ -97,7 +106,9 @@ pub fn set_admin_token(
 /// What a start needs of the admin.
 pub fn check(config: &Config, log: &Log, node: NodeId, token: Id) -> Result<()> {
     ensure!(is_name(&config.admin_name), "api.admin_name: {NAME_RULE}");
-    let is_taken = live(log, &config.admin_name).next().is_some();
+    // A sibling may have added that user, which is no fault of this config.
+    let is_taken =
+        live(log, &config.admin_name).next().is_some() && log.all_siblings().next().is_none();
     ensure!(!is_taken, "api.admin_name is also a user's name; choose another");
     ensure!(config.token.is_none() || !is_replaced(log, node, token), "api.token: {REPLACED}");
     check_owner(log, token)

@@ -94,7 +94,7 @@ impl Users {
         let tokens = Vec::from_iter(named.map(|(token, _)| token));
         // It may be the retry of a call that could not be saved.
         let is_saved = state.fault.is_none() || state.store.has_saved(&state.replica);
-        if tokens.is_empty() && is_saved && !state.owes_siblings() {
+        if tokens.is_empty() && is_saved && !state.replica.owes_revocation() {
             return Err(Refusal::new(Code::NotFound, "you have no device of that name"));
         }
         self.end(state, tokens);

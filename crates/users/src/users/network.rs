@@ -6,15 +6,22 @@ use base::{MAX_PAYLOAD, Message, Stamp};
 use client::{Code, Refusal};
 use tokio::sync::watch;
 
-use super::{State, Users, admin_token};
-use crate::log::{Doubt, Id, Key, Letter, Read};
+use super::{State, Users, admin_token, live};
+use crate::User;
+use crate::log::{Doubt, Id, Key, Letter, Read, Record, Time, hash};
 use crate::store::USERS_FILE;
 use crate::trust::{TRUST, uptime};
 
-/// How long a call waits for the network to have its revocation, or for the first whole read.
+/// How long a call waits for a read, or for siblings to be able to read its revocation.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// The same for the network to store any other change.
+const STORING: Duration = Duration::from_secs(6);
 /// In the topic of earlier releases, this follows the hash of a token whose user has only been reset.
 const ONLY_THE_TOKEN: [u8; 32] = [0xff; 32];
+const PARTED_SIBLING: &str = "a sibling writes under another secret, so neither hears of what the other revokes; \
+    run `ledgerpost sibling add` on the one that lacks the latest, or remove it";
+const ADMINS_NAMESAKE: &str = "a sibling has added a user with this node's api.admin_name, so topics show both as \
+    one sender; choose another, or revoke that user";
 
 /// What can be known of the log without waiting for the disk.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -40,6 +47,9 @@ pub struct Progress {
     stored: usize,
     is_saved: bool,
     has_fault: bool,
+    is_throwaway: bool,
+    /// What is wrong among the siblings.
+    discord: Option<&'static str>,
 }
 
 impl Doubt {
@@ -51,7 +61,7 @@ impl Doubt {
             }
             Self::Suspect => {
                 "this node's users.json was restored from a backup, moved or edited, \
-                or a sibling removed it while it removed another; \
+                or two removals of siblings have crossed; \
                 its operator must check the users, and run `ledgerpost user confirm`"
             }
             Self::Expired => {
@@ -65,6 +75,10 @@ impl Doubt {
             Self::Replaced => {
                 "the siblings' secret has changed, and this node lacks the new one; \
                 unless it was removed, its operator must run `ledgerpost sibling add` again"
+            }
+            Self::Parted => {
+                "this node has siblings, and lacks their present secret; \
+                its operator must run `ledgerpost sibling add` with their latest file"
             }
         }
     }
@@ -86,8 +100,17 @@ impl Progress {
         let fault =
             || (self.has_fault && self.is_in_use).then(|| super::unsaved().message.to_string());
         let owed = || self.owes_revocation.then(|| client::REVOCATIONS_OWED.into());
-        self.is_admin_unset.then(|| admin_token::UNSET.into()).or_else(fault).or_else(owed)
+        let discord = || self.discord.map(str::to_owned);
+        self.is_admin_unset
+            .then(|| admin_token::UNSET.into())
+            .or_else(fault)
+            .or_else(owed)
+            .or_else(discord)
     }
+}
+
+fn with_uptime(wall: Stamp) -> Time {
+    Time { wall, uptime: Some(uptime()) }
 }
 
 impl Users {
@@ -103,6 +126,11 @@ impl Users {
         let State { replica, store, .. } = state;
         let (log, doubt) = (&replica.log, replica.doubt());
         let has_users = self.by_token_hash.read().len() > 1;
+        let discords = [
+            (replica.has_parted_sibling(state.retention), PARTED_SIBLING),
+            (self.siblings().share_a_url(), client::SHARED_URL),
+            (live(log, &state.config.admin_name).next().is_some(), ADMINS_NAMESAKE),
+        ];
         let progress = Progress {
             doubt,
             is_admin_unset: state.is_admin_unset(),
@@ -120,6 +148,8 @@ impl Users {
             stored: replica.owed().first().copied().unwrap_or(log.len()),
             is_saved: store.has_saved(replica),
             has_fault: state.fault.is_some(),
+            is_throwaway: state.is_throwaway,
+            discord: discords.into_iter().find_map(|(is_so, text)| is_so.then_some(text)),
         };
         self.trust.set_end(replica.can_lapse().then(|| state.read_at + TRUST));
         let was = self.progress().doubt;
@@ -170,12 +200,40 @@ impl Users {
 
     /// Returns whether the network has come to store all records so far within `patience`.
     pub async fn await_network(&self, patience: Duration) -> bool {
-        let (mut progress, count) = (self.watch(), self.progress().records);
+        self.await_records(self.progress().records, patience).await
+    }
+
+    async fn await_records(&self, count: usize, patience: Duration) -> bool {
+        let mut progress = self.watch();
         tokio::time::timeout(patience, progress.wait_for(|it| it.stored >= count)).await.is_ok()
     }
 
-    /// Waits a little for the network to have what has just ended. Fails if the disk lacks that too, or
-    /// if siblings may.
+    /// Succeeds once what this node has added would outlast its disk, and siblings can read it.
+    pub async fn share(&self) -> Result<(), Refusal> {
+        self.share_records(self.progress().records).await
+    }
+
+    /// The same for the key of a user's first account, which any call may have made.
+    pub async fn share_account(&self, user: &User) -> Result<(), Refusal> {
+        let Some(count) = self.new_accounts.lock().get(&user.id).copied() else { return Ok(()) };
+        self.share_records(count).await.map(|()| _ = self.new_accounts.lock().remove(&user.id))
+    }
+
+    async fn share_records(&self, count: usize) -> Result<(), Refusal> {
+        let Progress { is_throwaway, has_siblings, .. } = self.progress();
+        if is_throwaway && !has_siblings || self.await_records(count, STORING).await {
+            return Ok(());
+        }
+        let problem = match has_siblings {
+            true => "that has not reached this node's siblings; retry, or turn to one of them",
+            false => {
+                "the network has not stored that, so it would be lost with this node's disk; retry"
+            }
+        };
+        Err(Refusal::new(Code::Unavailable, problem))
+    }
+
+    /// The same for what has just ended, which holds on this node either way.
     pub async fn await_stored(&self) -> Result<(), Refusal> {
         if self.progress().has_siblings {
             self.await_siblings().await?;
@@ -184,19 +242,31 @@ impl Users {
         let old_topic = tokio::time::timeout(PATIENCE, async {
             _ = progress.wait_for(|it| !it.has_old_topic_due).await
         });
-        let is_stored =
-            tokio::join!(self.await_network(PATIENCE), old_topic).0 || self.progress().is_saved;
-        is_stored.then_some(()).ok_or_else(|| {
-            let problem = format!("neither {USERS_FILE} nor the network has taken that, so it holds only until a restart; try again");
+        tokio::join!(self.share(), old_topic).0.map_err(|_| {
+            let problem = match self.progress().is_saved {
+                true => client::REVOCATIONS_OWED.into(),
+                false => format!("neither {USERS_FILE} nor the network has taken that, so it holds only until a restart; try again"),
+            };
             Refusal::new(Code::Unavailable, problem)
         })
     }
 
-    /// Takes the operator's word that the users are right, and lets them in. Waits for the disk.
-    pub fn confirm(&self, now: Stamp) -> Result<(), Refusal> {
-        let state = &mut *self.state.lock();
-        if state.replica.doubt() == Some(Doubt::Replaced) {
-            return Err(Refusal::new(Code::Forbidden, Doubt::Replaced.reason()));
+    /// Takes the operator's word that the users are right, and lets them in. If the node `is_alone`, she says too that
+    /// none of its siblings is left. Waits for the disk.
+    pub fn confirm(&self, now: Stamp, is_alone: bool) -> Result<(), Refusal> {
+        let (state, now) = (&mut *self.state.lock(), with_uptime(now));
+        let lacks_secret = state.replica.lacks_secret();
+        match lacks_secret {
+            Some(Doubt::Parted) if is_alone => {}
+            Some(Doubt::Parted) => {
+                let reason = Doubt::Parted.reason();
+                let problem = format!("{reason}. If no other sibling is left, add --alone");
+                return Err(Refusal::new(Code::Forbidden, problem));
+            }
+            // That is mended by confirming one of the nodes whose removals have crossed.
+            Some(_) if state.replica.standing.is_suspect => {}
+            Some(doubt) => return Err(Refusal::new(Code::Forbidden, doubt.reason())),
+            None => {}
         }
         if state.replica.doubt().is_some() {
             // No list shows how often a link was used, so that word cannot cover links. A node that has
@@ -207,6 +277,9 @@ impl Users {
                 state.close_links();
             }
             state.replica.confirm(now);
+            if lacks_secret == Some(Doubt::Parted) && state.replica.log.is_shared() {
+                state.replica.hand_over(&[state.node].into());
+            }
             state.merges += 1;
             self.keep(state, Duration::ZERO);
             // The second is for a reader that is not waiting just now.
@@ -227,7 +300,7 @@ impl Users {
     pub fn begin_read(&self, now: Stamp) -> (Read, bool) {
         let state = &mut *self.state.lock();
         state.reading = uptime();
-        (state.replica.begin_read(now), state.store.lacks_old_topic)
+        (state.replica.begin_read(with_uptime(now)), state.store.lacks_old_topic)
     }
 
     pub fn take_messages(&self, messages: &[Message]) {
@@ -244,11 +317,13 @@ impl Users {
     pub fn take_old_messages(&self, messages: &[Message]) {
         let state = &mut *self.state.lock();
         let mut hashes = messages.iter().flat_map(|it| it.payload.as_chunks().0).peekable();
-        while let Some(hash) = hashes.next() {
-            if hashes.next_if_eq(&&ONLY_THE_TOKEN).is_some() {
-                continue;
-            }
-            let end = crate::log::Record::End(client::Id(*hash));
+        while let Some(id) = hashes.next().copied().map(client::Id) {
+            let end = match hashes.next_if_eq(&&ONLY_THE_TOKEN) {
+                Some(_) if state.replica.log.was_reset(id) => continue,
+                // No link has that code, so she needs another reset unless the log brings the real one.
+                Some(_) => Record::Reset { user: id, code: hash(id.0), ends: Vec::new() },
+                None => Record::End(id),
+            };
             state.merges += u64::from(state.replica.insert(&end.encode(), false));
         }
         self.follow(state);
@@ -262,10 +337,10 @@ impl Users {
         }
         let State { replica, .. } = &*state;
         let (was_whole, known) = (replica.is_whole(), replica.log.len());
-        let (renewing, renewed, ends) =
-            (replica.renewing(), replica.renewed(), replica.log.ended().len());
+        let (renewing, renewals, ends) =
+            (replica.renewing(), replica.renewals(), replica.log.ended().len());
         let key = replica.keys[0].id();
-        let is_told = state.replica.end_read(read, now, retention);
+        let is_told = state.replica.end_read(read, with_uptime(now), retention);
         let has_new_key = state.replica.keys[0].id() != key;
         // Any other copy may have followed a change that is long past.
         if has_new_key && was_whole {
@@ -275,7 +350,7 @@ impl Users {
         (state.retention, state.store.lacks_old_topic) = (retention, false);
         let State { replica, old_topic_due, merges, .. } = &mut *state;
         // Each sibling has a topic of its own there.
-        if replica.renewing() != renewing || was_whole && replica.renewed() != renewed {
+        if replica.renewing() != renewing || was_whole && replica.renewals() != renewals {
             old_topic_due
                 .extend(replica.log.ended().iter().copied().chain(replica.log.reset_users()));
         } else if replica.log.is_shared() {
@@ -284,6 +359,9 @@ impl Users {
         *merges += u64::from(replica.is_whole() != was_whole || replica.log.len() > known);
         if is_told && replica.is_whole() {
             state.read_at = state.reading;
+            if !was_whole {
+                state.release_lost_claims();
+            }
         }
         self.follow(state);
         self.read_at.send_replace(state.read_at);
@@ -299,13 +377,19 @@ impl Users {
         replica.has_letter().then(|| (replica.keys[0].clone(), replica.letter()))
     }
 
+    /// See [`Replica::reminders`](crate::Replica::reminders). With the time after which they are due again.
+    pub fn reminders(&self) -> (Vec<(Key, Vec<u8>)>, Duration) {
+        let State { replica, retention, .. } = &*self.state.lock();
+        (if replica.is_whole() { replica.reminders() } else { Vec::new() }, *retention / 4)
+    }
+
     pub fn on_stored(&self, letter: &Letter) {
         let state = &mut *self.state.lock();
         state.replica.on_stored(letter);
         self.tell_progress(state);
     }
 
-    /// Hashes for the topic of earlier releases, so that going back to one revives no token, and their message.
+    /// Hashes for the topic of earlier releases, so that a backup of one revives no token, and their message.
     pub fn old_topic_due(&self) -> (Vec<Id>, Vec<u8>) {
         let State { old_topic_due, replica, .. } = &*self.state.lock();
         let most = MAX_PAYLOAD / size_of::<[Id; 2]>();

@@ -10,7 +10,7 @@ use client::{Code, Endpoint, Refusal, invalid};
 use super::accounts::new_seed;
 use super::network::PATIENCE;
 use super::{State, Users, live};
-use crate::log::{ADMIN, Id, Key, Record, Replica, Sibling, Subject};
+use crate::log::{ADMIN, Id, Key, Log, Record, Replica, Sibling, Subject, hash};
 use crate::trust::uptime;
 
 const MAX_SIBLINGS: usize = 8;
@@ -48,6 +48,12 @@ impl Siblings {
         let address =
             |it: &Sibling| client::Sibling { node: client::Id(it.node.0), url: it.url.clone() };
         self.present.iter().map(address).collect()
+    }
+
+    /// Clients have nowhere to fail over to between two such.
+    pub fn share_a_url(&self) -> bool {
+        let urls = self.present.iter().map(|it| it.url.to_ascii_lowercase());
+        BTreeSet::from_iter(urls).len() < self.present.len()
     }
 
     /// How many come before `node`.
@@ -116,15 +122,6 @@ impl Users {
             Ok(_) => Ok(()),
             Err(_) => Err(self.progress().doubt.map_or_else(cannot_read, Refusal::from)),
         }
-    }
-
-    /// Succeeds once siblings can read what this node has added.
-    pub async fn share(&self) -> Result<(), Refusal> {
-        if !self.progress().has_siblings || self.await_network(3 * PATIENCE).await {
-            return Ok(());
-        }
-        let problem = "that has not reached this node's siblings; retry, or turn to one of them";
-        Err(Refusal::new(Code::Unavailable, problem))
     }
 
     /// Ends a token or link that nobody has been given. Waits for the disk.
@@ -200,6 +197,18 @@ impl Users {
         self.add(state, &records)
     }
 
+    /// Takes this node off the list if that has grown too long, as when two nodes were added at once.
+    pub fn yield_if_crowded(&self) -> Result<(), Refusal> {
+        let state = &mut *self.state.lock();
+        if check_room(&state.replica, state.node).is_ok() {
+            return Ok(());
+        }
+        let refusal =
+            Refusal::new(Code::Unavailable, "too many siblings were added at once; retry");
+        let own = state.replica.log.siblings().filter(|(_, it)| it.node == state.node);
+        self.add(state, &Vec::from_iter(own.map(|(id, _)| Record::End(id)))).and(Err(refusal))
+    }
+
     /// An empty copy of the log that `key` is of, to be read and [joined](Self::join).
     pub fn trial(&self, key: Key) -> Result<Replica, Refusal> {
         let state = self.state.lock();
@@ -228,6 +237,10 @@ impl Users {
         for sibling in state.replica.survivors(trial) {
             state.replica.add(&Record::Sibling { id: client::Id(crate::random()), sibling });
         }
+        // Their users' browsers are bound to theirs.
+        for record in state.replica.log.overrule(Subject::PushKey, &trial.log) {
+            state.replica.add(&record);
+        }
         state.replica.join(trial);
         state.publish_admin_token();
         state.merges += 1;
@@ -255,7 +268,24 @@ impl Users {
     }
 }
 
+/// Whether a sibling's admin has this name, in any case.
+pub(super) fn has_admin(log: &Log, name: &str) -> bool {
+    let names =
+        log.siblings().filter_map(|(_, it)| log.setting(Subject::AdminName, hash(it.node.0)));
+    names.into_iter().any(|(_, it)| it.eq_ignore_ascii_case(name.as_bytes()))
+}
+
 impl State {
+    pub(super) fn publish_admin_name(&mut self) {
+        let (log, id, name) =
+            (&self.replica.log, hash(self.node.0), self.config.admin_name.as_bytes());
+        let is_known = log.setting(Subject::AdminName, id).is_some_and(|(_, it)| it == name);
+        if !is_known && self.replica.is_whole() && log.has_sibling(self.node) {
+            let record = log.change(Subject::AdminName, id, name.into(), clock::wall_clock());
+            self.replica.add(&record);
+        }
+    }
+
     fn check_join(&self, key: &Key) -> Result<(), Refusal> {
         let Replica { log, keys, .. } = &self.replica;
         if keys[0].has_replaced(key) {

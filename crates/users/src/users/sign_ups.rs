@@ -102,7 +102,7 @@ impl Users {
     pub fn claim(&self, code: &str, token: &Token) -> Result<Option<Claim>, Refusal> {
         let state = &mut *self.state.lock();
         let claim @ Claim { id, code, token } =
-            Claim { id: client::Id(crate::random()), code: hash(code), token: hash(&token.0) };
+            Claim { id: state.new_claim_id(), code: hash(code), token: hash(&token.0) };
         if !state.is_open(claim)? {
             return Ok(None);
         }
@@ -144,6 +144,20 @@ impl Claim {
 }
 
 impl State {
+    /// It begins with the node, and then the run.
+    fn new_claim_id(&self) -> Id {
+        let mut id = crate::random::<32>();
+        id[..16].copy_from_slice([&self.node.0[..8], &self.run].concat().as_slice());
+        client::Id(id)
+    }
+
+    /// Gives back the uses of the sign-ups that a crash of this node has cut short. The copy must be whole.
+    pub(super) fn release_lost_claims(&mut self) {
+        let is_lost = |id: &Id| id.0[..8] == self.node.0[..8] && id.0[8..16] != self.run;
+        let lost = Vec::from_iter(self.replica.log.unredeemed_claims().filter(is_lost));
+        lost.into_iter().for_each(|id| self.replica.add(&Record::End(id)));
+    }
+
     /// Whether the claim can make a user, or else has. Otherwise it is refused.
     fn is_open(&self, claim @ Claim { code, token, .. }: Claim) -> Result<bool, Refusal> {
         let log = &self.replica.log;

@@ -2,7 +2,6 @@ use std::fs;
 
 use serde_json::json;
 
-use super::usage_files::USAGE_FILE;
 use super::*;
 
 /// Too many for all their use to be written every minute.
@@ -87,6 +86,16 @@ fn read_nothing(users: &Users, later: Duration) -> Option<Doubt> {
     users.progress().doubt
 }
 
+fn execute(home: &Path, sql: &str) {
+    rusqlite::Connection::open(home.join(USERS_FILE)).unwrap().execute_batch(sql).unwrap();
+}
+
+/// Only dates then tell how old the files are.
+fn reboot(home: &Path) -> Users {
+    execute(home, "UPDATE notes SET notes = json_remove(notes, '$.boot')");
+    open(home)
+}
+
 fn names(users: &Users) -> Vec<String> {
     users.report("").users.into_iter().map(|it| it.user.name).collect()
 }
@@ -100,12 +109,66 @@ fn add(users: &Users, name: &str) -> Arc<User> {
 fn files_that_are_older_than_the_network_remembers_admit_nobody_until_they_are_confirmed() {
     let home = tempfile::tempdir().unwrap();
     add(&open(home.path()), "ada");
-    assert_eq!(read_nothing(&open(home.path()), mesh::RETENTION / 2), None);
+    assert_eq!(read_nothing(&reboot(home.path()), mesh::RETENTION / 2), None);
     for _ in 0..2 {
-        assert_eq!(read_nothing(&open(home.path()), 2 * mesh::RETENTION), Some(Doubt::Expired));
+        assert_eq!(read_nothing(&reboot(home.path()), 2 * mesh::RETENTION), Some(Doubt::Expired));
     }
-    open(home.path()).confirm(clock::wall_clock() + 2 * mesh::RETENTION).unwrap();
-    assert_eq!(read_nothing(&open(home.path()), 2 * mesh::RETENTION), None);
+    let users = reboot(home.path());
+    users.confirm(clock::wall_clock() + 2 * mesh::RETENTION, false).unwrap();
+    assert_eq!(read_nothing(&users, 2 * mesh::RETENTION), None);
+    assert_eq!(read_nothing(&reboot(home.path()), 2 * mesh::RETENTION), None);
+}
+
+#[test]
+fn a_folder_of_an_earlier_release_is_as_old_as_its_last_write() {
+    for (age, doubt) in [(mesh::RETENTION / 2, None), (mesh::RETENTION, Some(Doubt::Expired))] {
+        let home = tempfile::tempdir().unwrap();
+        let keys = home.path().join("data").join(crate::KEYS_FOLDER);
+        fs::create_dir_all(&keys).unwrap();
+        fs::write(home.path().join("admin.token"), "old").unwrap();
+        fs::File::open(keys).unwrap().set_modified(std::time::SystemTime::now() - age).unwrap();
+        for _ in 0..2 {
+            assert_eq!(read_nothing(&open(home.path()), Duration::ZERO), doubt);
+        }
+    }
+}
+
+#[test]
+fn a_crash_during_a_sign_up_gives_its_use_back_and_no_other() {
+    let home = tempfile::tempdir().unwrap();
+    let users = open(home.path());
+    read_nothing(&users, Duration::ZERO);
+    let code = users.add_link(&users.named("admin").unwrap(), 2, Stamp::MAX).unwrap().0;
+    let claim = |users: &Users| users.claim(&code, &Token::generate());
+    assert!(users.sign_up(claim(&users).unwrap().unwrap(), "ada".into()).unwrap());
+    claim(&users).unwrap();
+    users.close();
+    let users = open(home.path());
+    read_nothing(&users, Duration::ZERO);
+    assert_eq!([claim(&users).is_ok(), claim(&users).is_ok()], [true, false]);
+}
+
+#[test]
+fn only_a_secret_that_an_earlier_release_has_had_changes_with_the_admin_token() {
+    for is_upgraded in [false, true] {
+        let home = tempfile::tempdir().unwrap();
+        let users = open(home.path());
+        read_nothing(&users, Duration::ZERO);
+        users.enlist(Some("https://a.example".into())).unwrap();
+        if is_upgraded {
+            execute(home.path(), "DROP TABLE notes");
+        }
+        let (config, identity) = (Config::default(), Identity::from_seed([7; 32]));
+        assert_eq!(
+            set_admin_token(&config, (home.path(), home.path()), &identity, false).unwrap(),
+            is_upgraded
+        );
+        for _ in 0..2 {
+            let users = open(home.path());
+            read_nothing(&users, Duration::ZERO);
+            assert_eq!(users.progress().owes_new_secret, is_upgraded);
+        }
+    }
 }
 
 #[test]
@@ -128,7 +191,7 @@ fn the_admin_token_in_a_copy_of_an_earlier_releases_folder_waits_for_the_operato
             fs::remove_file(path.join(USERS_FILE)).unwrap();
         }
         let users = open(path);
-        users.confirm(clock::wall_clock()).unwrap();
+        users.confirm(clock::wall_clock(), false).unwrap();
         assert_eq!(read_nothing(&users, Duration::ZERO), None);
         users.find("old").unwrap();
     }
@@ -351,7 +414,7 @@ fn an_admin_token_that_an_earlier_releases_marks_call_replaced_gets_a_successor(
 fn one_user_cannot_fill_the_log_and_her_limit_holds_up_nobody_else() {
     let home = tempfile::tempdir().unwrap();
     let users = open(home.path());
-    users.confirm(clock::wall_clock()).unwrap();
+    users.confirm(clock::wall_clock(), false).unwrap();
     let [eve, ada] = ["eve", "ada"].map(|name| {
         let (_, token) = users.create(Profile { name: name.into(), ..Profile::default() }).unwrap();
         users.find(&token.0).unwrap()

@@ -94,7 +94,10 @@ fn health(status: &Status) -> Result<Finding> {
 
 pub fn users(status: &Status) -> Finding {
     match status.other.get("users_restored").and_then(|it| it.as_bool()) {
-        Some(true) => (Verdict::Warn, client::USERS_RESTORED.into()),
+        // The node's warning has the remedy for its case.
+        Some(true) => {
+            (Verdict::Warn, status.warning.clone().unwrap_or(client::USERS_RESTORED.into()))
+        }
         _ => (Verdict::Ok, "as this node last saved them".into()),
     }
 }
