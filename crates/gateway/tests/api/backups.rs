@@ -333,7 +333,7 @@ async fn an_admin_token_that_was_replaced_with_an_empty_data_folder_stays_out() 
     let mut node = Node::start();
     let lose_data = async |node: &mut Node| {
         empty_data(node);
-        set_admin_token(&node, true).unwrap();
+        set_admin_token(node, true).unwrap();
         node.restart();
     };
     replace_and_restore(&mut node, lose_data).await;

@@ -20,6 +20,8 @@ const STORING: Duration = Duration::from_secs(6);
 const ONLY_THE_TOKEN: [u8; 32] = [0xff; 32];
 const PARTED_SIBLING: &str = "a sibling writes under another secret, so neither hears of what the other revokes; \
     run `ledgerpost sibling add` on the one that lacks the latest, or remove it";
+const ON_TRUST: &str = "this node admits users on its operator's word, and hears of nothing that its siblings \
+    revoke until it can read their log";
 const ADMINS_NAMESAKE: &str = "a sibling has added a user with this node's api.admin_name, so topics show both as \
     one sender; choose another, or revoke that user";
 
@@ -77,7 +79,7 @@ impl Doubt {
                 unless it was removed, its operator must run `ledgerpost sibling add` again"
             }
             Self::Parted => {
-                "this node has siblings, and lacks their present secret; \
+                "this node has siblings, and its users.key does not open what they write; \
                 its operator must run `ledgerpost sibling add` with their latest file"
             }
         }
@@ -127,6 +129,7 @@ impl Users {
         let (log, doubt) = (&replica.log, replica.doubt());
         let has_users = self.by_token_hash.read().len() > 1;
         let discords = [
+            (log.is_shared() && !replica.can_lapse(), ON_TRUST),
             (replica.has_parted_sibling(state.retention), PARTED_SIBLING),
             (self.siblings().share_a_url(), client::SHARED_URL),
             (live(log, &state.config.admin_name).next().is_some(), ADMINS_NAMESAKE),
