@@ -1951,6 +1951,7 @@ components:
         rate: { type: integer, minimum: 1, description: Requests a second. }
         burst: { type: integer, minimum: 1, description: "Requests at once, after a pause." }
         quota: { $ref: "#/components/schemas/Quota" }
+        unstored: { type: boolean, writeOnly: true, description: "A node without siblings then does not wait for the network, so a restore may lose the user." }
 
     Quota:
       description: The most bytes in 30 days. What is null or left out is the node's default.

@@ -109,6 +109,10 @@ pub struct Reset {
 pub const REVOCATIONS_OWED: &str = "the network has yet to store a token's revocation, so restoring \
     this machine from a backup could revive it. The node keeps trying";
 
+/// How a node without siblings refuses any other change of its users meanwhile.
+pub const UNSTORED: &str =
+    "the network has yet to store that, so it would be lost with this node's disk";
+
 /// What follows a replacement of the admin token, if the node has been a sibling under 0.5.0.
 pub const SECRET_CHANGED: &str = "the old admin token may have fetched the siblings' secret, so that has \
     changed too. Write a new file with `ledgerpost sibling secret FILE --url URL`, and make a new backup";
@@ -217,12 +221,22 @@ impl Endpoint {
 
     /// Returns the user's token, which the node cannot show again.
     pub async fn create_user(&self, user: &User) -> Result<String, Error> {
+        self.post_user(serde_json::json!(user)).await
+    }
+
+    /// The same after a refusal with [`UNSTORED`]. The user is lost if the node's disk is, before the network is back.
+    pub async fn create_unstored_user(&self, user: &User) -> Result<String, Error> {
+        let mut fields = serde_json::json!(user);
+        fields["unstored"] = true.into();
+        self.post_user(fields).await
+    }
+
+    async fn post_user(&self, fields: serde_json::Value) -> Result<String, Error> {
         #[derive(Deserialize)]
         struct Created {
             token: String,
         }
-        let body = serde_json::to_vec(user).expect("a user encodes without error");
-        let body = self.call(Method::POST, "/v1/users", body).await?;
+        let body = self.call(Method::POST, "/v1/users", fields.to_string().into()).await?;
         Ok(serde_json::from_slice::<Created>(&body).map_err(Error::protocol)?.token)
     }
 

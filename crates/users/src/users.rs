@@ -60,6 +60,9 @@ pub struct Profile {
     pub burst: Option<NonZero<u32>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quota: Option<Quota>,
+    /// She wants the token even if only this node's disk has the user.
+    #[serde(default, skip_serializing)]
+    pub unstored: bool,
 }
 
 /// Where a node's users are kept.
@@ -344,7 +347,7 @@ impl Users {
         }
         profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
-        let Profile { name, rate, burst, quota } = profile.clone();
+        let Profile { name, rate, burst, quota, .. } = profile.clone();
         let since = Some(clock::wall_clock());
         let user = Record::User(Person { id, name, rate, burst, is_filed_by_name: false, since });
         // A sign-up that is retried may have its seed already.

@@ -98,7 +98,9 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
     // A sibling may have given that name away.
     _ = admin.service()?.users.await_news().await;
     let (profile, token) = on_disk(admin.clone(), |users| users.create(profile)).await?;
-    admin.service()?.share_user(users::hash(&token.0)).await?;
+    if !profile.unstored || admin.service()?.users.progress().has_siblings {
+        admin.service()?.share_user(users::hash(&token.0)).await?;
+    }
     let mut user = json!(profile);
     user["token"] = json!(token);
     Ok((StatusCode::CREATED, Json(user)))

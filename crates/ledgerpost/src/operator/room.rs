@@ -64,7 +64,14 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     }
     let answer = match &call {
         Call::SignUp { code, name, .. } => target.guest()?.sign_up(code, name).await?,
-        _ => target.endpoint()?.chat(&call).await?,
+        _ => match target.endpoint()?.chat(&call).await {
+            // It holds on that node, as a user's revocation does.
+            Err(error) if error.to_string().contains(client::REVOCATIONS_OWED) => {
+                eprintln!("warning: {}", client::REVOCATIONS_OWED);
+                serde_json::json!({})
+            }
+            result => result?,
+        },
     };
     if format.json {
         return print::json(&answer);

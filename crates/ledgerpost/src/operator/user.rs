@@ -59,7 +59,14 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     match action {
         Action::Add { name, rate, burst } => {
             let user = User { name, rate, burst };
-            let token = endpoint.create_user(&user).await?;
+            let token = match endpoint.create_user(&user).await {
+                Err(client::Error::Refused(it)) if it.message == client::UNSTORED => {
+                    let token = endpoint.create_unstored_user(&user).await?;
+                    eprintln!("warning: {}. The node keeps trying", client::UNSTORED);
+                    token
+                }
+                result => result?,
+            };
             if format.json {
                 return print::json(&json!({ "name": user.name, "token": token }));
             }

@@ -102,7 +102,7 @@ impl UserFile {
         let ended = self.removed.iter().map(|it| it.token_hash).chain(uses);
         let mut records = Vec::from_iter(ended.map(Record::End));
         for Account { profile, token_hash: id, has_own_keys, devices, .. } in self.users {
-            let Profile { name, rate, burst, quota } = profile;
+            let Profile { name, rate, burst, quota, .. } = profile;
             let (name, is_filed_by_name) = (plain(name, id), !has_own_keys);
             records.push(Record::User(Person {
                 id,

@@ -229,9 +229,7 @@ impl Users {
         }
         let problem = match has_siblings {
             true => "that has not reached this node's siblings; retry, or turn to one of them",
-            false => {
-                "the network has not stored that, so it would be lost with this node's disk; retry"
-            }
+            false => client::UNSTORED,
         };
         Err(Refusal::new(Code::Unavailable, problem))
     }
