@@ -21,8 +21,8 @@ with OperatedNetwork() as net:
     home, his = relay(net, "home"), relay(net, "his")
     stolen = {"admin": Person(home, "admin", home.token), "ada": Person(home, "ada")}
     own = {name: Person(his, f"own-{name}") for name in stolen}
-    for name in stolen:
-        giver, taker = (stolen[name], own[name]) if CONTROL else (own[name], stolen[name])
+    for name, victim in stolen.items():
+        giver, taker = (victim, own[name]) if CONTROL else (own[name], victim)
         giver.do("rename", name=name)
         taker.do("import", account=giver.do("export")["account"], keep=True)
 
