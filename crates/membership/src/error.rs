@@ -32,6 +32,8 @@ pub enum Error {
     Uninformed,
     #[error("this node's disk has not saved it; repeat it through another node")]
     Unsaved,
+    #[error("this node has made it, but no other store has fetched it yet; repeat it")]
+    Unshared,
     #[error("a directory record has a field out of range")]
     Malformed,
 }

@@ -400,9 +400,9 @@ impl Service {
 
     pub async fn revoke(&self, revocation: membership::Revocation) -> Result<(), Refusal> {
         match self.ask(Command::Revoke(Box::new(revocation))).await? {
-            Reply::Revoked(Err(error @ membership::Error::Unsaved)) => {
-                Err(Refusal::new(Code::Unavailable, error.to_string()))
-            }
+            Reply::Revoked(Err(
+                error @ (membership::Error::Unsaved | membership::Error::Unshared),
+            )) => Err(Refusal::new(Code::Unavailable, error.to_string())),
             Reply::Revoked(result) => result.map_err(invalid),
             other => unreachable!("the core answered Revoke with {other:?}"),
         }

@@ -204,6 +204,14 @@ impl Gossip {
         self.synced
     }
 
+    /// Whether a listed store has said that it holds just the records that this node does.
+    pub fn is_shared(&self) -> bool {
+        let has_all = |(id, peer): (&NodeId, &Peer)| {
+            peer.version == self.directory.version() && self.directory.live_store(id).is_some()
+        };
+        !self.unpublished && self.peers.iter().any(has_all)
+    }
+
     /// Whether a linked peer has said that it holds any records.
     pub fn is_informed(&self, peer: &NodeId) -> bool {
         self.peers.get(peer).is_some_and(|state| state.version != 0)

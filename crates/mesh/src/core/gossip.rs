@@ -20,7 +20,7 @@ impl Core {
         self.overlay(|overlay, cx| overlay.revoke(cx, call, revocation));
     }
 
-    /// It is confirmed only once it is on disk, since no other node may have heard of it.
+    /// It is confirmed only once it is on disk and another store has it, so that it outlasts this node.
     pub(super) fn on_revoked(&mut self, call: Call, result: Result<(), membership::Error>) {
         if result.is_err() {
             return self.reply(call, Reply::Revoked(result));

@@ -333,7 +333,8 @@ impl Core {
             Frame::Overlay(note) => self.overlay(|overlay, cx| overlay.on_note(cx, id, *note)),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),
             Frame::Gossip(note) => {
-                self.gossip.on_note(self.now.instant, self.links[id].peer, *note)
+                self.gossip.on_note(self.now.instant, self.links[id].peer, *note);
+                self.answer_revocations(0);
             }
             Frame::Replica(note) => self.on_replica_note(id, *note),
             Frame::Keeper(note) => self.on_keeper_note(id, *note),

@@ -1,14 +1,18 @@
 //! The small values that outlive a restart. The first byte of a key says whose it is.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use base::NodeId;
+use base::{Instant, NodeId};
 use store::{Append, DiskFault};
 
 use crate::api::{Call, Reply};
 use crate::core::Core;
 use crate::keeper::stall::Stall;
 use crate::machine::Output;
+
+/// How long a revocation may take to reach another store. With its roll call, it is answered within 10 s.
+const SHARING: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -45,7 +49,7 @@ pub struct Saving {
     shelves: VecDeque<Shelf>,
     stall: Stall,
     /// Each with how many of those saves it waits for.
-    revocations: Vec<(Call, usize)>,
+    revocations: Vec<(Call, usize, Instant)>,
     /// The appends that wait, and for how many.
     appends: (Vec<Append>, usize),
 }
@@ -110,19 +114,23 @@ impl Core {
     }
 
     pub(super) fn confirm_once_saved(&mut self, revocation: Call) {
-        self.saving.revocations.push((revocation, self.saving.shelves.len()));
+        self.saving.revocations.push((revocation, self.saving.shelves.len(), self.now.instant));
         self.answer_revocations(0);
     }
 
-    fn answer_revocations(&mut self, saved: usize) {
-        for (call, awaited) in std::mem::take(&mut self.saving.revocations) {
-            if awaited <= saved {
-                self.reply(call, Reply::Revoked(Ok(())));
-            } else if self.save_fault.is_some() {
-                self.reply(call, Reply::Revoked(Err(membership::Error::Unsaved)));
-            } else {
-                self.saving.revocations.push((call, awaited - saved));
-            }
+    pub(super) fn answer_revocations(&mut self, saved: usize) {
+        for (call, awaited, since) in std::mem::take(&mut self.saving.revocations) {
+            let awaited = awaited.saturating_sub(saved);
+            let result = match awaited {
+                0 if self.gossip.is_shared() => Ok(()),
+                0 if self.now.instant - since > SHARING => Err(membership::Error::Unshared),
+                1.. if self.save_fault.is_some() => Err(membership::Error::Unsaved),
+                _ => {
+                    self.saving.revocations.push((call, awaited, since));
+                    continue;
+                }
+            };
+            self.reply(call, Reply::Revoked(result));
         }
     }
 
