@@ -555,13 +555,17 @@ mod tests {
             let charter: membership::Charter = serde_json::from_slice(&charter).unwrap();
             let folder = home.join("data/idempotency");
             let (then, file) = files(&folder).unwrap().remove(0);
-            let users = fs::read(home.join("users.json")).unwrap();
-            let mut users: serde_json::Value = serde_json::from_slice(&users).unwrap();
-            let ada = users["users"][0].take();
-            let ada = if ada["has_own_keys"] == true {
-                &ada["token_hash"]
-            } else {
-                &ada["profile"]["name"]
+            let json = |name| {
+                let bytes = fs::read(home.join(name)).ok()?;
+                Some(serde_json::from_slice::<serde_json::Value>(&bytes).unwrap())
+            };
+            let ada = match json("users.json").map(|mut it| it["users"][0].take()) {
+                Some(mut ada) if ada["has_own_keys"] == true => ada["token_hash"].take(),
+                Some(mut ada) => ada["profile"]["name"].take(),
+                None => {
+                    let token = json("../expected.json").unwrap()["user_token"].take();
+                    users::hash(token.as_str().unwrap()).to_string().into()
+                }
             };
             let key = KeyId::new(
                 ada.as_str().unwrap(),
