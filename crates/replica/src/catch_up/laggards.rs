@@ -65,7 +65,12 @@ impl CatchUp {
         };
         // Each may name a group that needs the others.
         let mut choices = [&both[..], &revoked].into_iter().chain(revoked.chunks(1));
-        choices.find(is_spare).unwrap_or_default().to_vec()
+        // A keeper whose answer came too late for this merge, or too early to count, may replace them in the next.
+        let counted = self.without(cx, memory, merge, &[]).sources;
+        let is_left_out =
+            |id| cx.fellows.linked.contains(id) && counted.iter().all(|it| it.0 != *id);
+        let may_be_replaced = memory.keepers.iter().any(is_left_out);
+        choices.find(is_spare).or(may_be_replaced.then_some(&revoked)).unwrap_or_default().to_vec()
     }
 
     /// The sources that have only their own word for having kept the span, if a ready keeper would no

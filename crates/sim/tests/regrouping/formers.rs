@@ -617,13 +617,31 @@ fn slow_former_keepers_of_three_families_hold_pages_up_until_they_are_revoked() 
     });
 }
 
+/// Whether pages are refused for long after all other stores have lost power.
+fn is_stopped_by_a_power_cut(mut world: World, topic: &Topic) -> bool {
+    joined(&world).into_iter().for_each(|store| world.power_cut(store));
+    joined(&world).into_iter().for_each(|store| world.start(store));
+    refused_pages(&mut world, topic) > 10
+}
+
 #[test]
 fn a_revoked_store_that_trickles_does_not_stop_keepers_that_catch_up() {
-    assert_none(3, |seed| {
+    assert_none(6, |seed| {
         let (mut world, topic) = revoked_for_trickling(seed)?;
-        joined(&world).into_iter().for_each(|store| world.power_cut(store));
-        joined(&world).into_iter().for_each(|store| world.start(store));
-        Some(refused_pages(&mut world, &topic) > 10)
+        // A merge gives a revoked source half a minute, and one that began with too few others is followed by another.
+        world.run_for(70 * SECOND);
+        let serve = world.statuses(&joined(&world)).iter().all(|it| it.not_ready.is_none());
+        Some(!serve || is_stopped_by_a_power_cut(world, &topic))
+    });
+}
+
+/// In one of these rings it is a keeper itself. None of its four fellows can then prove its disk, so all five must answer.
+#[test]
+#[should_panic(expected = "1 of 3 seeds")]
+fn a_revoked_store_that_trickles_stops_no_keepers_that_lose_power_before_they_have_replaced_it() {
+    assert_none(3, |seed| {
+        let (world, topic) = revoked_for_trickling(seed)?;
+        Some(is_stopped_by_a_power_cut(world, &topic))
     });
 }
 
