@@ -23,6 +23,8 @@ pub struct Messages {
     pub channel_marks: ChannelMarks,
     /// The rooms whose backlogs are being placed.
     placing: BTreeSet<RoomId>,
+    /// Those whose first reads since the start have brought it all their messages.
+    read: BTreeSet<RoomId>,
     /// The timeline's numbers at which these last changed, if they have since the start.
     room_changes: Map<RoomId, Number>,
     account_changes: Map<AccountId, Number>,
@@ -58,13 +60,14 @@ impl Messages {
                 timeline.inherit(*room)?;
             }
         }
-        let (placing, room_changes, account_changes, last_room_change) = Default::default();
+        let (placing, read, room_changes, account_changes, last_room_change) = Default::default();
         let channel_marks = ChannelMarks::load(&timeline.database)?;
         Ok(Self {
             record_copy,
             timeline,
             channel_marks,
             placing,
+            read,
             room_changes,
             account_changes,
             last_room_change,
@@ -96,8 +99,13 @@ impl Messages {
     }
 
     pub fn forget(&mut self, room: RoomId) -> Result<()> {
+        self.read.remove(&room);
         self.channel_marks.forget(&self.timeline.database, room)?;
         self.timeline.forget(room)
+    }
+
+    pub fn note_read(&mut self, room: RoomId) {
+        self.read.insert(room);
     }
 
     pub fn note_room_change(&mut self, room: RoomId) {
@@ -152,10 +160,13 @@ impl Messages {
     /// one from a timeline that has lost it since, and the other may be from after they joined.
     fn is_told(&self, driver: &Driver, room: RoomId, message: &Message, is_shown: bool) -> bool {
         let joined = |id| Some(driver.account(id)?.rooms.get(&room)?.at);
+        // What comes after the first read is new, unless it says otherwise. If that is hidden, it has usually only
+        // overtaken its author's entrance.
+        let lead = if self.read.contains(&room) { Duration::ZERO } else { mesh::MAX_AHEAD };
         driver.joined(room).filter_map(joined).any(|at| match is_shown {
             true => at <= message.published + mesh::MAX_AHEAD,
             false if !self.timeline.room(room).has_history => at < self.started,
-            false => at < self.started && message.sent_at <= self.started + mesh::MAX_AHEAD,
+            false => at < self.started && message.sent_at <= self.started + lead,
         })
     }
 

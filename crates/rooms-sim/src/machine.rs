@@ -167,6 +167,14 @@ impl Machine {
         }
     }
 
+    pub fn free_idle_streams(&mut self) {
+        let Process { stalled, replies, .. } = self.process.as_mut().expect("it runs");
+        let is_idle = |_: &_, all: &mut Vec<_>| !all.iter().any(|it| matches!(it, Reply::Event(_)));
+        for (number, waiting) in stalled.extract_if(.., is_idle) {
+            replies.extend(waiting.into_iter().map(|it| (number, it)));
+        }
+    }
+
     /// Sends what the last round has left once that is over, and begins the next if there is work.
     ///
     /// # Panics

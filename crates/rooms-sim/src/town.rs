@@ -170,6 +170,14 @@ impl Town {
         self.machine(node).stall_streams(is_on);
     }
 
+    /// Stalls those of the node's streams that would bring it these `changes`, and no others.
+    pub async fn withhold(&self, node: Node, changes: impl Future) {
+        self.stall_streams(node, true);
+        changes.await;
+        self.sleep(Duration::from_secs(1)).await;
+        self.machine(node).free_idle_streams();
+    }
+
     pub fn is_down(&self, node: Node) -> bool {
         self.machine(node).is_down()
     }

@@ -98,6 +98,7 @@ impl Engine {
 
     /// The node has read the room to its end.
     fn on_read(&mut self, room: RoomId, entered: Option<Entered>) -> Result<()> {
+        self.model.messages.note_read(room);
         if self.model.messages.timeline.may_have_outlived(room)? {
             self.edits.watch(room);
         }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use sim::Node;
 
 use crate::community::Garden;
-use crate::network;
+use crate::{RELAYS, network};
 
 /// Longer than a read of a room's log counts.
 const A_WHILE: Duration = Duration::from_secs(6);
@@ -170,6 +170,78 @@ fn what_has_just_been_allowed_is_not_refused() {
             town.stall_streams(bob.node, true);
             garden.call(ada, name, lifted).await;
             assert_eq!(garden.refusal(bob, "send", send).await, None, "{name}");
+        });
+    }
+}
+
+/// His next `updates` that bring or delete a message. No page reads the room for him.
+async fn await_news(bob: &Person, cursor: &mut Value) -> Value {
+    loop {
+        let news = bob.call("updates", json!({ "after": cursor, "wait": true })).await;
+        *cursor = news["cursor"].clone();
+        if news["messages"][0].is_object() || news["deleted"][0].is_object() {
+            return news;
+        }
+    }
+}
+
+#[test]
+fn a_message_that_overtakes_the_change_which_allows_it_is_never_given_as_folded() {
+    for change in ["approve", "time_out", "set_role", "add_channel"] {
+        Town::run(network(), async |town| {
+            let garden = Garden::new(&town).await;
+            let Garden { ada, bob, .. } = &garden;
+            if change == "approve" {
+                garden.call(ada, "set_rules", json!({ "entry": "approval" })).await;
+            }
+            let cat = garden.join(&town, ada.node, "cat").await;
+            let who = cat.id().await;
+            if change == "time_out" {
+                garden.call(ada, change, json!({ "who": who, "duration": "1h" })).await;
+            }
+            town.sleep(A_WHILE).await;
+            let (fields, channel, words) = match change {
+                "approve" => (json!({ "who": [who] }), "general", "@bob"),
+                "time_out" => (json!({ "who": who, "duration": "0s" }), "general", "@bob"),
+                "set_role" => (json!({ "who": who, "role": "moderator" }), "general", "@room"),
+                _ => (json!({ "name": "tools" }), "tools", "@bob"),
+            };
+            let mut cursor = bob.me().await["cursor"].take();
+            town.withhold(bob.node, garden.call(ada, change, fields)).await;
+            garden.say(&cat, channel, words).await;
+            let message = await_news(bob, &mut cursor).await["messages"][0].take();
+            assert_eq!(message["folded"], Value::Null, "{change}");
+            assert_eq!(message["mentions_me"], true, "{change}");
+        });
+    }
+}
+
+#[test]
+fn a_message_that_overtakes_its_authors_entrance_is_not_told_of_as_deleted() {
+    for kind in ["direct", "private", "public"] {
+        Town::run(network(), async |town| {
+            let [ada, bob] =
+                [(0, "ada"), (1, "bob")].map(|it| Person::new(&town, RELAYS[it.0], it.1));
+            let who = ada.id().await;
+            let room = match kind {
+                "direct" => bob.call("direct", json!({ "who": who })).await,
+                _ => bob.call("create", json!({ "name": "Shed", "kind": kind })).await,
+            };
+            let room = text(&room["room"]);
+            if kind != "direct" {
+                bob.call("invite", json!({ "room": room, "who": who })).await;
+            }
+            town.restart(bob.node);
+            town.sleep(A_WHILE).await;
+            let mut cursor = bob.me().await["cursor"].take();
+            let invitation = ada.me().await["invitations"][0]["id"].take();
+            town.withhold(bob.node, ada.call("accept", json!({ "invitation": invitation }))).await;
+            ada.say(&room, "hello").await;
+            town.sleep(A_WHILE).await;
+            let early = bob.call("updates", json!({ "after": cursor })).await;
+            assert_eq!(early["deleted"], json!([]), "{kind}");
+            town.stall_streams(bob.node, false);
+            assert_eq!(await_news(&bob, &mut cursor).await["messages"][0]["text"], "hello");
         });
     }
 }

@@ -53,7 +53,7 @@ impl Garden {
         page["messages"].as_array().unwrap().iter().map(|it| it[field].clone()).collect()
     }
 
-    async fn join(&self, town: &Town, node: Node, name: &str) -> Person {
+    pub async fn join(&self, town: &Town, node: Node, name: &str) -> Person {
         let person = Person::new(town, node, name);
         person.call("join", self.link.clone()).await;
         person

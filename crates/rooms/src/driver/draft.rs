@@ -226,6 +226,7 @@ impl<'a, E> Draft<'a, E> {
         if !has_left && !account.is_out_of_touch && !self.is_present_by_sibling() {
             self.presence(true, &account.rooms[&room.id].after, false);
         }
+        self.approve_absentees();
         if pays {
             self.prepare();
             // While all can read the history, a move waits for a sender, or every node would make one.

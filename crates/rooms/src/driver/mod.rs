@@ -13,6 +13,7 @@ mod feed;
 mod follow_up;
 mod jobs;
 mod moves;
+mod overtaking;
 mod plan;
 mod recall;
 mod refresh;
@@ -394,7 +395,7 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room).is_some_and(|space| space.room.is_retracted(id, author))
     }
 
-    /// Whether a read is under way that may bring messages from before those that have just come.
+    /// Whether a read is under way that may bring messages or records from before the messages that have just come.
     pub fn is_catching_up(&self, room: RoomId) -> bool {
         self.spaces.get(&room).is_some_and(Space::is_catching_up)
     }

@@ -400,7 +400,7 @@ impl<'a, E> Draft<'a, E> {
         if self.room.address.kind != Kind::Direct && self.person(me).role().is_some() {
             self.remove(me, Sanction::Remove, listed, false);
         }
-        self.presence(false, &Default::default(), true);
+        self.presence(false, &self.account.rooms[&self.room.id].after, true);
         Ok(Outcome::Left(self.back_up(None)))
     }
 
@@ -431,6 +431,8 @@ impl<'a, E> Draft<'a, E> {
         may_grant.then_some(()).ok_or(Error::Role)?;
         let grant = self.appoint(who, role);
         self.check_effect(who, role)?;
+        // The grant ends with a leave, which must end no approval.
+        self.approve_guest(who);
         if is_demotion {
             let is_own = who == self.account.id();
             if is_own {

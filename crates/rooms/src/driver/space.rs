@@ -13,6 +13,7 @@ use super::expiry::Expiry;
 use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
 use super::moves::Move;
+use super::overtaking::Overtaking;
 use super::twins::Watch;
 use super::{Accounts, Cx, Slot};
 use crate::record::Role;
@@ -51,6 +52,7 @@ pub(super) struct Space<E> {
     pub jobs: Vec<Job<E>>,
     pub watch: Watch,
     pub next_move: Option<Move>,
+    pub overtaking: Overtaking,
     /// The first letter that was owed at the last upkeep.
     pub owed: Option<RecordId>,
     /// This node renews a record whose latest copy has had this part of the retention.
@@ -92,6 +94,7 @@ impl<E: Clone> Space<E> {
             jobs: Vec::new(),
             watch: Watch::default(),
             next_move: None,
+            overtaking: Overtaking::default(),
             owed: None,
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
@@ -150,11 +153,12 @@ impl<E: Clone> Space<E> {
         }
     }
 
-    /// Whether a read is under way that may bring messages from before those that have just come.
+    /// Whether a read is under way that may bring messages or records from before the messages that have just come.
     pub fn is_catching_up(&self) -> bool {
-        self.open_topics().any(|(key, feed)| {
-            feed.is_catching_up() || (feed.is_behind() && !is_in_use(&self.room, key))
-        })
+        self.overtaking.holds()
+            || self.open_topics().any(|(key, feed)| {
+                feed.is_catching_up() || (feed.is_behind() && !is_in_use(&self.room, key))
+            })
     }
 
     /// Whether the network is known to have more than the node has taken in.
@@ -183,6 +187,7 @@ impl<E: Clone> Space<E> {
             && self.jobs.is_empty()
             && !self.accounts.is_empty()
             && self.entrance.is_none()
+            && !self.overtaking.holds()
             && !self.expiry.has_gap()
             && self.watch.is_empty()
             && !self.awaits_move(cx)
@@ -226,6 +231,7 @@ impl<E: Clone> Space<E> {
                 for message in all.into_iter().filter(|it| is_heard || it.origin == origin) {
                     self.room.note_copy(message.post.id, message.post.author, sent_at);
                     self.expiry.spare(&message);
+                    self.check_overtaking(cx, &message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
                         news.insert(message.post.id);
                     }
@@ -255,6 +261,7 @@ impl<E: Clone> Space<E> {
 
     pub fn drive(&mut self, cx: &mut Cx<E>, accounts: &Accounts) -> Vec<Finished<E>> {
         self.settle(cx, accounts);
+        self.drive_hold(cx);
         self.expire_before_gap(cx);
         self.read_news(cx);
         if self.log.has_been_read() && cx.now.instant >= self.next_upkeep {

@@ -98,8 +98,11 @@ impl Room {
     fn lacks_pass(&self, who: AccountId, back_from: impl FnOnce(Ids) -> Ids) -> bool {
         self.community().filter(|it| it.entry() != Entry::Open).is_some_and(|community| {
             let person = self.roster.person(who);
-            person.role().is_none()
-                && !community.has_pass(pass(who, &back_from(person.expulsions())))
+            let has_pass = |expulsions| community.has_pass(pass(who, &expulsions));
+            // An approval covers what they wrote before earlier removals too.
+            !(self.roster.is_in_good_standing(who)
+                || has_pass(back_from(person.expulsions()))
+                || has_pass(person.expulsions()))
         })
     }
 }

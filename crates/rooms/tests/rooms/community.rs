@@ -149,6 +149,104 @@ fn a_closed_room_takes_whom_a_moderator_invites_and_not_one_who_was_removed() {
 }
 
 #[test]
+fn approval_covers_every_stay_of_those_who_were_there() {
+    let (mut world, [ada, bob, cy]) = World::of(["ada", "bob", "cy"]);
+    let (room, link) = found(&mut world, &[ada, bob, cy]);
+    for who in [bob, bob, bob, cy] {
+        world.act(ada, room, remove(who));
+        world.run(5 * SECOND);
+        world.enter(who, Request::Join(link));
+        let text = world.shown(ada.node, room).len().to_string();
+        world.say(who, room, &text);
+    }
+    // The presence of her stay then expires before her last message.
+    world.run(RETENTION / 4);
+    world.say(cy, room, "bye");
+    world.act(cy, room, Action::Leave);
+    world.act(ada, room, remove(bob));
+    world.act(ada, room, entry(Entry::Closed));
+    all_fold(&mut world, &[ada], room, &[None; 5]);
+    assert_eq!(world.ask(bob, Request::Join(link)), Err(Error::Closed));
+    world.enter(cy, Request::Join(link));
+}
+
+#[test]
+fn one_who_is_given_a_role_stays_approved_until_a_removal() {
+    for is_promoted_first in [false, true] {
+        let (mut world, [ada, bob]) = World::of(["ada", "bob"]);
+        let (room, link) = found(&mut world, &[ada, bob]);
+        let stop = Rules { entry: Some(Entry::Approval), recent: 600 * SECOND, ..Rules::default() };
+        let mut both = [rules(stop), appoint(bob, Role::Moderator)];
+        both.rotate_left(usize::from(is_promoted_first));
+        both.into_iter().for_each(|it| _ = world.act(ada, room, it));
+        world.act(ada, room, appoint(bob, Role::Member));
+        world.run(5 * SECOND);
+        world.say(bob, room, "one");
+        world.act(bob, room, Action::Leave);
+        world.enter(bob, Request::Join(link));
+        world.say(bob, room, "two");
+        world.act(ada, room, remove(bob));
+        all_fold(&mut world, &[ada], room, &[None; 2]);
+        world.enter(bob, Request::Join(link));
+        assert_eq!(world.try_to(bob, room, send("three")), Err(Error::Unapproved));
+    }
+}
+
+#[test]
+fn a_moderators_invitation_holds_under_a_later_rule_and_a_members_does_not() {
+    for is_community in [true, false] {
+        let (mut world, [ada, bob, cy, dan]) = World::of(["ada", "bob", "cy", "dan"]);
+        let room = match is_community {
+            true => found(&mut world, &[ada, bob]).0,
+            false => world.room(Kind::Public, &[ada, bob]),
+        };
+        world.act(ada, room, Action::Invite(cy.id));
+        world.act(bob, room, Action::Invite(dan.id));
+        world.act(ada, room, entry(Entry::Closed));
+        world.run(5 * SECOND);
+        assert_eq!(world.accept(dan), Err(Error::Closed));
+        world.accept(cy).unwrap();
+        world.say(cy, room, "hello");
+    }
+}
+
+#[test]
+fn a_member_whose_presence_has_expired_is_approved_unless_he_was_waiting() {
+    for is_waiting in [false, true] {
+        let (mut world, [ada, bob]) = World::of(["ada", "bob"]);
+        let (room, link) = found(&mut world, &[ada]);
+        is_waiting.then(|| world.act(ada, room, entry(Entry::Approval)));
+        world.enter(bob, Request::Join(link));
+        world.nodes[bob.node].is_cut_off = true;
+        world.run(3 * RETENTION);
+        assert_eq!(world.names(ada, room), ["ada"]);
+        world.act(ada, room, entry(Entry::Approval));
+        world.nodes[bob.node].is_cut_off = false;
+        world.restart(bob.node);
+        world.run(60 * SECOND);
+        let refusal = world.try_to(bob, room, send("I am back")).err();
+        assert_eq!(refusal, is_waiting.then_some(Error::Unapproved));
+    }
+}
+
+#[test]
+fn a_wave_of_folded_messages_costs_few_reads_and_holds_up_little() {
+    let (mut world, [ada, bob]) = World::of(["ada", "bob"]);
+    let (room, link) = found(&mut world, &[ada]);
+    world.act(ada, room, entry(Entry::Approval));
+    world.enter(bob, Request::Join(link));
+    world.run(10 * SECOND);
+    let (mut spammer, reads, mut held) = (Modified::of(&world, bob, room), world.nodes[0].reads, 0);
+    for number in 0..200 {
+        spammer.post(&mut world, &number.to_string(), [].into(), Duration::ZERO);
+        world.run(SECOND / 10);
+        held += usize::from(world.nodes[ada.node].driver.is_catching_up(room));
+    }
+    let reads = world.nodes[0].reads - reads;
+    assert!((1..=5).contains(&reads) && held <= 25, "{reads} reads, and {held} tenths of a second");
+}
+
+#[test]
 fn recent_is_refused_if_it_spares_somebody_unless_it_stops_a_wave() {
     let (mut world, [ada, bob, cy]) = World::of(["ada", "bob", "cy"]);
     let (room, link) = found(&mut world, &[ada, bob]);

@@ -1,5 +1,6 @@
 //! What a [community](crate::community)'s calls publish, and which posts its rules refuse.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::{Identity, Stamp};
@@ -13,6 +14,11 @@ use crate::driver::draft::Draft;
 use crate::label::is_channel_name;
 use crate::record::{Act, Ids, Post, Role, Signed};
 use crate::{AccountId, ChannelId, Error, RecordId, text};
+
+/// A member is absent whose presence has had no copy for this part of the retention.
+const ABSENT: f64 = 0.6;
+/// All who are absent are approved in one record once one of them is past this part, so such records are few.
+const FADING: f64 = 0.75;
 
 impl<'a, E> Draft<'a, E> {
     /// The founder's key signs how the room begins, so that an `undo` of its first owner leaves that.
@@ -138,16 +144,54 @@ impl<'a, E> Draft<'a, E> {
         Ok(())
     }
 
-    /// A moderator's invitation would be of no use without that.
+    /// For one whom a moderator invites or gives a role. The entry may be open now, and closed before they come.
     pub(super) fn approve_guest(&mut self, who: AccountId) {
-        if self.room.awaits_approval(who) && self.rank(Role::Moderator).is_ok() {
+        let is_other = who != self.account.id();
+        if is_other && self.room.address.kind.is_public() && self.rank(Role::Moderator).is_ok() {
             self.approve(&[who]);
         }
     }
 
     fn approve(&mut self, all: &[AccountId]) {
-        let both = |who| [pass(who, &Ids::new()), pass(who, &self.person(who).expulsions())];
-        self.give(all.iter().copied().flat_map(both).collect());
+        let next = all.iter().map(|who| pass(*who, &self.person(*who).expulsions()));
+        self.give(all.iter().flat_map(|who| self.stays(*who)).chain(next).collect());
+    }
+
+    /// A pass for each time that they have been in the room, as their presences show. One who is out after a removal
+    /// gets none for a return.
+    fn stays(&self, who: AccountId) -> impl Iterator<Item = RecordId> + use<'a, E> {
+        let person = self.person(who);
+        let (all, is_member) = (person.expulsions(), self.room.member(who).is_some());
+        let present = is_member.then(|| all.clone());
+        let presences = self.room.presences(who).filter(|_| !all.is_empty());
+        let earlier =
+            presences.map(|it| &all & &it.1.after).filter(|it| person.bans().is_disjoint(it));
+        let stays = BTreeSet::from_iter(earlier.chain(present).chain([Ids::new()]));
+        stays.into_iter().map(move |it| pass(who, &it))
+    }
+
+    /// Only a member's own node renews their presence, and once that has expired nothing says that they were there
+    /// when `approval` begins. So while the entry is open, a moderator's node approves those who are about to fade.
+    pub fn approve_absentees(&mut self) {
+        let (room, now) = (self.room, self.cx.now.wall);
+        let Some(community) = room.community().filter(|it| it.entry() == Entry::Open) else {
+            return;
+        };
+        if self.rank(Role::Moderator).is_err() || self.check_heard(room.is_open()).is_err() {
+            return;
+        }
+        let ago = |part| now - room.retention(&self.cx.network).mul_f64(part);
+        let (absent, fading) = (ago(ABSENT), ago(FADING));
+        let (mut passes, mut is_due) = (Ids::new(), false);
+        for who in room.people() {
+            let renewed = room.presences(who).map(|it| it.2.sent_at).max().unwrap_or(now);
+            if renewed < absent && room.member(who).is_some() {
+                let lacking = Ids::from_iter(self.stays(who).filter(|it| !community.has_pass(*it)));
+                is_due |= renewed < fading && !lacking.is_empty();
+                passes.extend(lacking);
+            }
+        }
+        is_due.then(|| self.give(passes));
     }
 
     fn set_rules(&mut self, rules: &Rules) -> Result<(), Error<E>> {
@@ -197,15 +241,8 @@ impl<'a, E> Draft<'a, E> {
     /// `recent` ones. One who has gone is named for the sake of their messages.
     fn approve_residents(&mut self, recent: Duration) {
         let room = self.room;
-        let mut passes = Ids::new();
-        for who in room.people().filter(|it| self.is_resident(*it, recent)) {
-            passes.insert(pass(who, &Ids::new()));
-            let expulsions = self.person(who).expulsions();
-            if !expulsions.is_empty() && room.member(who).is_some() {
-                passes.insert(pass(who, &expulsions));
-            }
-        }
-        self.give(passes);
+        let is_meant = |it: &_| self.is_resident(*it, recent) || room.roster.has_member(*it);
+        self.give(room.people().filter(is_meant).flat_map(|who| self.stays(who)).collect());
     }
 
     /// Another moderator's may yet be undone, so only the account's own are left out.
