@@ -53,7 +53,14 @@ fn each_rule_catches_a_spoiled_record() {
         let Some(summary) = record.summaries.get(&(1, 0)) else { return false };
         let is_shown = |post| summary.look.messages.iter().any(|it| it.post == post);
         let is_others = |post: usize| record.posts[post].author != 1 && is_shown(post);
+        // Only what was sent after the reader's last mark and join must be unread.
+        let marks =
+            record.marks.iter().filter(|it| (it.reader, record.posts[it.post].room) == (1, 0));
+        let stays = record.stays.iter().filter(|it| (it.person, it.room) == (1, 0));
+        let last_read = marks.map(|it| it.span.ended).chain(stays.map(|it| it.join.ended)).max();
+        let is_news = |post: usize| Some(record.posts[post].versions[0].began) > last_read;
         summary.unread > 0
+            && (0..record.posts.len()).any(|it| is_others(it) && is_news(it))
             && summary.look.messages.iter().any(|it| it.version > 0)
             && record.marks.iter().any(|it| it.reader == 1 && is_others(it.post))
     };
