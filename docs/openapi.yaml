@@ -1608,15 +1608,16 @@ paths:
                   more: { type: boolean, description: "Further users follow. Left out if none do." }
                   disclosures:
                     type: array
-                    description: Who was reset or had an account exported, with the last time of each, the latest first. Left out with `after`.
+                    description: Who was reset or had an account exported or imported, with the last time of each, the latest first. Left out with `after`.
                     items:
                       type: object
-                      required: [name, revoked, reset_at, exported_at]
+                      required: [name, revoked, reset_at, exported_at, imported_at]
                       properties:
                         name: { type: string }
                         revoked: { type: boolean }
                         reset_at: { type: [string, "null"], format: date-time }
                         exported_at: { type: [string, "null"], format: date-time }
+                        imported_at: { type: [string, "null"], format: date-time }
                   users:
                     type: array
                     items:

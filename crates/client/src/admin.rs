@@ -137,13 +137,14 @@ pub struct Accounts {
     pub disclosures: Vec<Disclosure>,
 }
 
-/// A user who has been reset, or whose account has been exported, with the last time of each.
+/// A user who has been reset, or whose account has been exported or imported, with the last time of each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Disclosure {
     pub name: String,
     pub revoked: bool,
     pub reset_at: Option<String>,
     pub exported_at: Option<String>,
+    pub imported_at: Option<String>,
 }
 
 /// A user, with what they may use and have used.

@@ -445,7 +445,7 @@ impl Users {
     fn follow(&self, state: &mut State) {
         self.follow_admin_token(state);
         state.follow_remedy();
-        state.publish_admin_name();
+        state.replica.introduce(&state.config.admin_name, clock::wall_clock());
         let (log, mut changed) = (&state.replica.log, BTreeSet::new());
         let (places, ends) = std::mem::replace(&mut state.followed, (log.len(), log.ended().len()));
         for &id in &log.ended()[ends..] {

@@ -110,6 +110,8 @@ impl Caller {
                 answer
             }
             Call::SignUpLink { .. } => {
+                // A sibling may just have closed the series that the link would get.
+                _ = chat.service.users.await_news().await;
                 let answer: Value = self.ask(call).await?;
                 let code = users::hash(answer["code"].as_str().expect("a link has one"));
                 chat.service.share_token(code).await.map(|()| answer)

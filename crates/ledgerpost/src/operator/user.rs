@@ -141,9 +141,10 @@ fn list(Accounts { mut users, admin_used, disclosures, .. }: Accounts) -> Result
         bytes(admin_used.publish),
         bytes(admin_used.read)
     );
-    for Disclosure { name, revoked, reset_at, exported_at } in disclosures {
+    for Disclosure { name, revoked, reset_at, exported_at, imported_at } in disclosures {
         let who = if revoked { format!("{name}, who is revoked,") } else { name };
-        for (deed, at) in [("was reset", reset_at), ("had an account exported", exported_at)] {
+        let deeds = ["was reset", "had an account exported", "had an account imported"];
+        for (deed, at) in deeds.into_iter().zip([reset_at, exported_at, imported_at]) {
             if let Some(at) = at {
                 eprintln!("{} {deed}, last at {}.", safe(&who), safe(&to_the_second(&at)));
             }

@@ -48,6 +48,11 @@ impl Handover {
         Record::Setting { subject: Subject::Handover, id: self.next, version: Stamp(0), value }
     }
 
+    /// The one that the `log` keeps for the key with this id, and the id of the key before.
+    pub fn leading_to(next: Id, log: &Log) -> Option<(Id, Self)> {
+        codec::decode(log.setting(Subject::Handover, next)?.1).ok()
+    }
+
     /// Whether the node that stays has no siblings any more.
     pub fn is_sole(&self) -> bool {
         self.copies.len() == 1
@@ -71,8 +76,7 @@ impl Key {
     /// [bare](Handover::is_bare) one if the `log` has none. One under this key goes with them.
     pub(super) fn handovers(&self, log: &Log, from: NodeId) -> Vec<Vec<u8>> {
         let (mut chain, mut next) = (BTreeMap::new(), self.id());
-        while let Some((_, value)) = log.setting(Subject::Handover, next)
-            && let Ok((old, handover)) = codec::decode::<(Id, Handover)>(value)
+        while let Some((old, handover)) = Handover::leading_to(next, log)
             && chain.insert(old, handover).is_none()
         {
             next = old;

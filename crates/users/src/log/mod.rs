@@ -249,12 +249,19 @@ impl Log {
         self.link(code).is_some_and(|it| others < it.uses as usize)
     }
 
-    /// The claims that stand, though they have made no user.
-    pub fn unredeemed_claims(&self) -> impl Iterator<Item = Id> {
+    /// The claims that stand, though no device has come of them, each with its token.
+    pub fn claims_without_devices(&self) -> impl Iterator<Item = (Id, Id)> {
         let by_token = self.view.uses.values().flatten();
         let open =
             by_token.filter(|(token, _)| self.device(**token).is_none() && !self.is_ended(**token));
-        open.flat_map(|(_, claims)| claims.iter().copied())
+        open.flat_map(|(token, claims)| claims.iter().map(|it| (*it, *token)))
+    }
+
+    /// When each user last imported an account that has not moved on.
+    pub fn latest_imports(&self) -> impl Iterator<Item = (Id, Stamp)> {
+        let imports = |all| BTreeSet::iter(all).filter(|it: &&Account| it.rank > Account::FOUND);
+        let latest = move |all| imports(all).map(|it| it.since).max();
+        self.view.accounts.iter().filter_map(move |(user, all)| Some((*user, latest(all)?)))
     }
 
     /// All that a user has had.

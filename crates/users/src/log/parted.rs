@@ -7,7 +7,7 @@ use base::{NodeId, Stamp};
 
 use super::age::slack;
 
-/// A node that has joined siblings keeps this in the topics of its own key, for a backup from before. No key opens it.
+/// Siblings keep this in the topics of the own key of each that has joined, for a backup from before. No key opens it.
 pub const FAREWELL: &[u8] = b"this node has joined siblings";
 
 /// The latest of each other node's messages that a key has opened, and the latest that none has.

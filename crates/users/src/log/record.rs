@@ -183,6 +183,8 @@ pub enum Subject {
     Handover,
     /// By a sibling's key: its admin's name, which no user gets.
     AdminName,
+    /// By a sibling's key: what names the topics that follow from that, where the others repeat its farewell.
+    OwnLog,
 }
 
 impl Record {

@@ -15,7 +15,7 @@ use super::age::{Renewals, Time};
 use super::handover::Handover;
 use super::parted::{Authors, FAREWELL};
 use super::seal::Content;
-use super::{ADMIN, Id, Key, Log, MAX_RECORD, Record, Sibling, Subject};
+use super::{ADMIN, Id, Key, Log, MAX_RECORD, Person, Record, Sibling, Subject, hash};
 
 /// What a record's length takes in a message, at most.
 const LENGTH: usize = 3;
@@ -308,7 +308,9 @@ impl Replica {
                     self.unopened = self.unopened.max(message.sent_at);
                     // Were both confirmed, they would list each other and hear nothing.
                     let own = self.identity.id();
-                    self.must_rejoin |= !rival.has_heir(own) || rival.from < own;
+                    let followed = Handover::leading_to(self.keys[0].id(), &self.log);
+                    let side = followed.map_or(own, |(_, it)| it.from);
+                    self.must_rejoin |= !rival.has_heir(own) || rival.from < side;
                 }
                 self.take(message);
             }
@@ -358,9 +360,28 @@ impl Replica {
     pub fn reminders(&self) -> Vec<(Key, Vec<u8>)> {
         let key = &self.keys[0];
         let handovers = key.handovers(&self.log, self.identity.id());
-        let has_joined = self.log.has_sibling(self.identity.id()) && !key.is_of(&self.identity);
-        let farewell = has_joined.then(|| (Key::blank(&self.identity), FAREWELL.to_vec()));
-        handovers.into_iter().map(|it| (key.clone(), it)).chain(farewell).collect()
+        // Each says it for all, since one that is off for a retention may come back from any backup.
+        let own_log = |(_, it): (Id, &Sibling)| self.log.setting(Subject::OwnLog, hash(it.node.0));
+        let left = self.log.siblings().filter_map(own_log).filter_map(|it| it.1.try_into().ok());
+        let left = BTreeSet::from_iter(left.map(client::Id).filter(|it| *it != key.log));
+        let farewells = left.into_iter().map(|log| (Key::naming(log), FAREWELL.to_vec()));
+        handovers.into_iter().map(|it| (key.clone(), it)).chain(farewells).collect()
+    }
+
+    /// Keeps in the log what the siblings need to know of this node.
+    pub fn introduce(&mut self, admin_name: &str, now: Stamp) {
+        let node = self.identity.id();
+        if !self.is_whole() || !self.log.has_sibling(node) {
+            return;
+        }
+        let (id, own_log) = (hash(node.0), Key::log_of(&self.identity).0);
+        for (subject, value) in
+            [(Subject::AdminName, admin_name.as_bytes()), (Subject::OwnLog, &own_log)]
+        {
+            if self.log.setting(subject, id).is_none_or(|(_, it)| it != value) {
+                self.add(&self.log.change(subject, id, value.into(), now));
+            }
+        }
     }
 
     /// Begins to change the secret, so that only these nodes know the next. The copy must be whole.
@@ -433,6 +454,15 @@ impl Replica {
             self.change_key(trial.keys[0].clone().replacing(&self.keys));
             (self.doubt, self.is_waived, self.unopened) = (Some(Doubt::Unread), false, Stamp(0));
         }
+        // Whoever wrote the secret had no doubt, so that holds for all whom her log has too.
+        let is_known = |user: &Person| {
+            let mut devices = self.log.devices(user.id);
+            trial.log.person(user.id).is_some()
+                && devices.all(|(token, _)| {
+                    trial.log.device(token).is_some() || trial.log.is_ended(token)
+                })
+        };
+        self.standing.is_suspect &= !self.log.users_after("").all(is_known);
         self.unopened = self.unopened.max(trial.unopened);
         self.accept_unopened();
     }

@@ -45,18 +45,26 @@ pub struct Content {
 
 impl Key {
     pub fn new(identity: &Identity, secret: [u8; 32], made: Stamp) -> Self {
-        let log = blake3::derive_key("ledgerpost users' log", &identity.seed()[..]);
-        Self { log: client::Id(log), secret: Secret(client::Id(secret)), made, former: Vec::new() }
+        Self {
+            log: Self::log_of(identity),
+            secret: Secret(client::Id(secret)),
+            made,
+            former: Vec::new(),
+        }
     }
 
     /// Whether its topics follow from this node's key.
     pub fn is_of(&self, identity: &Identity) -> bool {
-        self.log == Self::blank(identity).log
+        self.log == Self::log_of(identity)
     }
 
-    /// It only names the topics of this node's key.
-    pub fn blank(identity: &Identity) -> Self {
-        Self::new(identity, [0; 32], Stamp(0))
+    pub(super) fn log_of(identity: &Identity) -> Id {
+        client::Id(blake3::derive_key("ledgerpost users' log", &identity.seed()[..]))
+    }
+
+    /// It only names the topics of this `log`.
+    pub(super) fn naming(log: Id) -> Self {
+        Self { log, secret: Secret(super::ADMIN), made: Stamp(0), former: Vec::new() }
     }
 
     pub fn topics(&self) -> [String; TOPICS] {

@@ -1,8 +1,8 @@
 //! What the holder of an admin token may have left behind, and what replacing the token does about that.
 //!
 //! The token's own links and subscriptions end with it. The rest waits for a whole copy of the log: the siblings' links
-//! are closed, and the secret changes if a token may have fetched it. The users whom he has added, reset or exported
-//! only the operator can judge, so she is shown those.
+//! are closed, and the secret changes if a token may have fetched it. The users whom he has added, reset, exported or
+//! given an account of his own only the operator can judge, so she is shown those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,21 +53,24 @@ impl State {
 
     /// The accounts whose keys or tokens may have reached somebody else, the latest first.
     pub(super) fn disclosures(&self) -> Vec<client::Disclosure> {
-        let (log, mut times) = (&self.replica.log, BTreeMap::<Id, [Option<Stamp>; 2]>::new());
+        let (log, mut times) = (&self.replica.log, BTreeMap::<Id, [Option<Stamp>; 3]>::new());
         for (user, expires) in log.latest_resets() {
             times.entry(user).or_default()[0] = Some(expires - RESET_LIFE);
         }
         for (user, at) in log.latest_exports() {
             times.entry(user).or_default()[1] = Some(at);
         }
+        for (user, at) in log.latest_imports() {
+            times.entry(user).or_default()[2] = Some(at);
+        }
         let mut times = Vec::from_iter(times);
-        times.sort_by_key(|(_, [reset, exported])| std::cmp::Reverse(*reset.max(exported)));
-        let describe = |(user, times): (Id, [Option<Stamp>; 2])| {
+        times.sort_by_key(|(_, all)| std::cmp::Reverse(all.iter().max().copied()));
+        let describe = |(user, times): (Id, [Option<Stamp>; 3])| {
             let name =
                 if user == ADMIN { &self.config.admin_name } else { &log.person(user)?.name };
-            let [reset_at, exported_at] = times.map(|it| it.map(date));
+            let [reset_at, exported_at, imported_at] = times.map(|it| it.map(date));
             let (name, revoked) = (name.clone(), log.is_ended(user));
-            Some(client::Disclosure { name, revoked, reset_at, exported_at })
+            Some(client::Disclosure { name, revoked, reset_at, exported_at, imported_at })
         };
         times.into_iter().filter_map(describe).take(MAX_LISTED).collect()
     }

@@ -276,16 +276,6 @@ pub(super) fn has_admin(log: &Log, name: &str) -> bool {
 }
 
 impl State {
-    pub(super) fn publish_admin_name(&mut self) {
-        let (log, id, name) =
-            (&self.replica.log, hash(self.node.0), self.config.admin_name.as_bytes());
-        let is_known = log.setting(Subject::AdminName, id).is_some_and(|(_, it)| it == name);
-        if !is_known && self.replica.is_whole() && log.has_sibling(self.node) {
-            let record = log.change(Subject::AdminName, id, name.into(), clock::wall_clock());
-            self.replica.add(&record);
-        }
-    }
-
     fn check_join(&self, key: &Key) -> Result<(), Refusal> {
         let Replica { log, keys, .. } = &self.replica;
         if keys[0].has_replaced(key) {

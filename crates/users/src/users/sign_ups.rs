@@ -120,7 +120,8 @@ impl Users {
         }
         state.replica.doubt().map_or(Ok(()), Err)?;
         let known = state.replica.log.user_of_reset(claim.code);
-        let (user, device) = (known.unwrap_or(claim.user()), Device::unlimited(FIRST_DEVICE));
+        let (user, device) =
+            (known.unwrap_or(user_of(claim.token)), Device::unlimited(FIRST_DEVICE));
         let mut records = match known {
             Some(_) => Vec::new(),
             None => self.enrol(state, user, &mut Profile { name, ..Profile::default() })?,
@@ -136,11 +137,9 @@ impl Users {
     }
 }
 
-impl Claim {
-    /// It is no token's hash, so that they can revoke each token that they have.
-    fn user(self) -> Id {
-        client::Id(blake3::derive_key("ledgerpost user of a sign-up", &self.token.0))
-    }
+/// The user of the sign-up that gives this token. It is no token's hash, so that they can revoke each that they have.
+fn user_of(token: Id) -> Id {
+    client::Id(blake3::derive_key("ledgerpost user of a sign-up", &token.0))
 }
 
 impl State {
@@ -153,8 +152,12 @@ impl State {
 
     /// Gives back the uses of the sign-ups that a crash of this node has cut short. The copy must be whole.
     pub(super) fn release_lost_claims(&mut self) {
-        let is_lost = |id: &Id| id.0[..8] == self.node.0[..8] && id.0[8..16] != self.run;
-        let lost = Vec::from_iter(self.replica.log.unredeemed_claims().filter(is_lost));
+        let log = &self.replica.log;
+        let is_earlier = |id: Id| id.0[..8] == self.node.0[..8] && id.0[8..16] != self.run;
+        // The network forgets a device that a reset has ended, but no user.
+        let is_lost =
+            |(id, token): &(Id, Id)| is_earlier(*id) && log.person(user_of(*token)).is_none();
+        let lost = Vec::from_iter(log.claims_without_devices().filter(is_lost).map(|it| it.0));
         lost.into_iter().for_each(|id| self.replica.add(&Record::End(id)));
     }
 
@@ -162,7 +165,7 @@ impl State {
     fn is_open(&self, claim @ Claim { code, token, .. }: Claim) -> Result<bool, Refusal> {
         let log = &self.replica.log;
         let user = log.device(token).map(|(user, _)| user);
-        if [token, claim.user()].into_iter().chain(user).any(|it| log.is_ended(it)) {
+        if [token, user_of(claim.token)].into_iter().chain(user).any(|it| log.is_ended(it)) {
             return Err(Refusal::new(
                 Code::Forbidden,
                 "the token of that sign-up has been revoked",
