@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use aws_lc_rs::aead::NONCE_LEN;
 use base::{Identity, NodeId, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
@@ -82,18 +83,34 @@ impl Key {
             next = old;
         }
         let message = |secret: &Secret| {
-            let bare = || Handover { from, next: self.id(), copies: BTreeMap::new() };
-            let handover = Some(chain.remove(&secret.id()).unwrap_or_else(bare));
-            secret.seal(codec::encode(&Content { handover, ..Content::default() }))
+            let content = |it| codec::encode(&Content { handover: Some(it), ..Content::default() });
+            let bare = Handover { from, next: self.id(), copies: BTreeMap::new() };
+            match chain.remove(&secret.id()) {
+                Some(handover) => secret.seal(content(handover)),
+                None => secret.seal_with(bare_nonce(&self.secret, from), content(bare)),
+            }
         };
         let present = self.former.first().map(|_| self.seal(&Content::default()));
         present.into_iter().chain(self.former.iter().map(message)).collect()
+    }
+
+    /// Whether this `message` is a bare handover that leads here, though from a secret that this key may not know.
+    pub(super) fn is_led_to_by(&self, message: &[u8], from: NodeId) -> bool {
+        self.former
+            .iter()
+            .chain([&self.secret])
+            .any(|it| message.starts_with(&bare_nonce(it, from)))
     }
 
     /// Whether it has this id, or one that it has replaced had.
     pub(super) fn has_had(&self, id: Id) -> bool {
         self.former.iter().chain([&self.secret]).any(|it| it.id() == id)
     }
+}
+
+/// It follows from all that such a handover says, and holders of the `next` secret know it.
+fn bare_nonce(next: &Secret, from: NodeId) -> [u8; NONCE_LEN] {
+    next.nonce("ledgerpost users' bare handover", &from.0)
 }
 
 fn between(own: &Identity, other: &NodeId) -> Option<Secret> {

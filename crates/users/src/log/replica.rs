@@ -248,6 +248,9 @@ impl Replica {
     /// Takes a message of one of the topics, with its `origin` if that has signed it. Anybody who has had the
     /// first node's key can name those, so one that no key opens raises no doubt unless it is this node's own.
     pub fn on_message(&mut self, payload: &[u8], sent_at: Stamp, origin: Option<NodeId>) {
+        if origin.is_some_and(|from| self.keys[0].is_led_to_by(payload, from)) {
+            return;
+        }
         let is_own = origin == Some(self.identity.id());
         let present = self
             .keys
@@ -394,6 +397,11 @@ impl Replica {
     /// Whether the network has yet to store the handover that this node follows.
     pub fn owes_handover(&self) -> bool {
         matches!(self.change, Some((_, false)))
+    }
+
+    /// Whether it follows one that it has made itself.
+    pub fn is_handing_over(&self) -> bool {
+        self.change.as_ref().is_some_and(|(it, _)| it.from == self.identity.id())
     }
 
     /// Whether a read has shown that its secret is not the latest.

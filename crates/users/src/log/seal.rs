@@ -146,9 +146,19 @@ impl Secret {
     }
 
     /// The nonce follows from the content, so that no restore can repeat one for another.
-    pub(super) fn seal(&self, mut bytes: Vec<u8>) -> Vec<u8> {
-        let digest = blake3::keyed_hash(&self.derive("ledgerpost users' nonce"), &bytes);
-        let nonce: [u8; NONCE_LEN] = *digest.as_bytes().first_chunk().expect("it is longer");
+    pub(super) fn seal(&self, bytes: Vec<u8>) -> Vec<u8> {
+        self.seal_with(self.nonce("ledgerpost users' nonce", &bytes), bytes)
+    }
+
+    pub(super) fn nonce(&self, purpose: &str, bytes: &[u8]) -> [u8; NONCE_LEN] {
+        *blake3::keyed_hash(&self.derive(purpose), bytes)
+            .as_bytes()
+            .first_chunk()
+            .expect("it is longer")
+    }
+
+    /// No other content may ever get this `nonce`.
+    pub(super) fn seal_with(&self, nonce: [u8; NONCE_LEN], mut bytes: Vec<u8>) -> Vec<u8> {
         self.cipher()
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
             .expect("a message is short");

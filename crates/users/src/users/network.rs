@@ -341,10 +341,11 @@ impl Users {
         let (renewing, renewals, ends) =
             (replica.renewing(), replica.renewals(), replica.log.ended().len());
         let key = replica.keys[0].id();
+        // A thief can bring about any other change, and keep the next secret.
+        let is_remedy = state.store.remedy.is_secret_due && was_whole && replica.is_handing_over();
         let is_told = state.replica.end_read(read, with_uptime(now), retention);
         let has_new_key = state.replica.keys[0].id() != key;
-        // Any other copy may have followed a change that is long past.
-        if has_new_key && was_whole {
+        if has_new_key && is_remedy {
             let remedy = &mut state.store.remedy;
             (remedy.is_secret_exposed, remedy.is_secret_due) = (false, false);
         }
