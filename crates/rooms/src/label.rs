@@ -32,7 +32,7 @@ impl ChannelId {
 
     /// A new channel takes the first of these that is free. So a retry makes no second one, nor do two
     /// moderators at once.
-    pub(crate) fn candidates(name: &str) -> impl Iterator<Item = Self> {
+    pub fn candidates(name: &str) -> impl Iterator<Item = Self> {
         (0u32..)
             .map(move |it| Self(crypto::hash("ledgerpost 3 channel", &(name, it)).prefix() as u32))
     }

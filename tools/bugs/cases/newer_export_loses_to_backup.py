@@ -27,8 +27,9 @@ with cluster("--nodes 5 --stores 3") as net:
     if not CONTROL:
         net.control("partition", old)
     time.sleep(1)
-    ada.do("rename", name="Present")
-    ada.do("ignore", who=bob.id)
+    # Both hold on her node, though their answers say that the network lacks them.
+    statuses = {ada.ask("rename", name="Present")[0], ada.ask("ignore", who=bob.id)[0]}
+    need(statuses == {200 if CONTROL else 503}, f"set-up: her changes got {statuses}")
     time.sleep(3)
     moved.do("import", account=ada.do("export")["account"], keep=True)
     need(within(20, lambda: not moved.do("me")["catching_up"]), "set-up: the account did not catch up")

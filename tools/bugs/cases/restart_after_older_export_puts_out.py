@@ -27,7 +27,8 @@ with Network() as net:
     need(within(30, lambda: not bob.do("me")["catching_up"]), "set-up: he never caught up")
     net.cut([new])
     time.sleep(3)
-    bob.do("import", account=export)
+    status, answer = bob.ask("import", account=export)
+    need(status == 503 and "holds on this node" in answer["message"], f"set-up: the import got {status} {answer}")
     if not CONTROL:
         new.stop()
         new.start()

@@ -21,7 +21,7 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
         old, new = User(net.nodes[0], f"user{number}", pace=ONCE), User(net.nodes[1], f"user{number}", pace=ONCE)
         for name in "ABC":
             old.do("create", name=name)
-        lines = [old.do("export")["account"]]
+        account, lines = old.account, [old.do("export")["account"]]
         if "RoomServ" in form and not CONTROL:
             lines = [
                 it.split(" :", 1)[1]
@@ -35,6 +35,6 @@ with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
             env={**os.environ, "LEDGERPOST_TOKEN": new.token},
         )
         print(f"{form}, {len(lines)} lines:", (done.stdout + done.stderr).decode().strip())
-        refused += new.do("me")["account"] != old.do("me")["account"]
+        refused += new.account != account
 print(f"{refused} of 3 whole exports were refused")
 sys.exit(refused > 0)

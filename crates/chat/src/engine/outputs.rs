@@ -81,6 +81,7 @@ impl Engine {
             }
             Output::Forget(room) => {
                 self.unread.counts.forget_room(room);
+                self.notifier.doubts.forget(room);
                 model.messages.forget(room)?
             }
             Output::RoomChanged(room) => {
@@ -91,6 +92,8 @@ impl Engine {
             }
             Output::AccountChanged(account) => self.on_account_change(account)?,
             Output::Answer(call, _) if self.edits.end_renewal(call) => {}
+            Output::Answer(call, result) if self.notifier.doubts.end_read(call, result.is_ok()) => {
+            }
             Output::Answer(call, result) => self.conclude(call, result)?,
         }
         Ok(())

@@ -34,6 +34,13 @@ pub struct Progress {
     pub failures: u32,
 }
 
+/// What a look has come to.
+pub(super) enum Found {
+    Notification(Box<Notification>),
+    /// A message of this room is [in doubt](super::doubts).
+    Doubt(RoomId),
+}
+
 impl Progress {
     /// That of a subscription to which nothing so far is news.
     pub fn present(model: &Model, account: AccountId) -> Self {
@@ -116,9 +123,9 @@ impl Notifier {
         view: View,
         progress: &mut Progress,
         through: Number,
-    ) -> Result<Option<Notification>> {
+    ) -> Result<Option<Found>> {
         if let Some(invitation) = self.next_invitation(view, progress) {
-            return Ok(Some(invitation));
+            return Ok(Some(Found::Notification(invitation.into())));
         }
         let (Progress { cursor, passed, .. }, account) = (progress, view.account());
         let stale = self.ages.stale.min(through);
@@ -144,12 +151,16 @@ impl Notifier {
         rooms: &[RoomId],
         cursor: &mut Number,
         through: Number,
-    ) -> Result<Option<Notification>> {
+    ) -> Result<Option<Found>> {
         let (posts, end) = view.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
         for (number, room, row) in posts {
-            if let Some(message) = self.notification(view, &view.timeline.row(room, row)?)? {
-                *cursor = number;
-                return Ok(Some(message));
+            match self.notification(view, &view.timeline.row(room, row)?)? {
+                Some(Found::Doubt(_)) if self.doubts.is_sure(room, number) => {}
+                Some(found) => {
+                    *cursor = number;
+                    return Ok(Some(found));
+                }
+                None => {}
             }
         }
         *cursor = end;
@@ -193,7 +204,7 @@ impl Notifier {
         })
     }
 
-    fn notification(&self, view: View, kept: &Kept) -> Result<Option<Notification>> {
+    fn notification(&self, view: View, kept: &Kept) -> Result<Option<Found>> {
         let (account, author) = (view.account(), kept.message.post.author);
         let channel = view.channel_of(kept);
         let subscriber = &self.subscribers[&view.asker.account];
@@ -213,8 +224,13 @@ impl Notifier {
         let level = account.level_in(kept.room, channel);
         let wants_all =
             level == Level::All && kept.position > subscriber.plain_floors.get(&kept.room).copied();
-        if message.folded.is_some() || level == Level::None || !message.mentions_me && !wants_all {
+        if level == Level::None {
             return Ok(None);
+        }
+        if message.folded.is_some() || !message.mentions_me && !wants_all {
+            let text = message.text.as_deref().unwrap_or_default();
+            let is_in_doubt = wants_all || view.may_be_called(kept, text);
+            return Ok(is_in_doubt.then_some(Found::Doubt(kept.room)));
         }
         let room = view.summary(kept.room, Unread::default());
         let data = Subject {
@@ -233,6 +249,8 @@ impl Notifier {
                 .map(|it| it.name.into()),
             via: message.via,
         };
-        Ok(Some(Notification { r#type: "message".into(), timestamp: message.sent_at, data }))
+        let notification =
+            Notification { r#type: "message".into(), timestamp: message.sent_at, data };
+        Ok(Some(Found::Notification(notification.into())))
     }
 }

@@ -13,6 +13,7 @@
 mod ages;
 mod calls;
 mod choice;
+mod doubts;
 mod schedule;
 mod siblings;
 mod tables;
@@ -45,6 +46,7 @@ pub struct Notifier {
     active: BTreeMap<SubscriptionId, Active>,
     vapid: Option<Arc<Vapid>>,
     ages: Ages,
+    pub doubts: doubts::Doubts,
     schedule: Schedule,
 }
 
@@ -97,8 +99,8 @@ impl Notifier {
         for (account, levels) in LEVELS.load(&model.accounts.registry.0)? {
             model.driver.presume_levels(account, levels);
         }
-        let (subscribers, active, vapid, ages, schedule) = Default::default();
-        let mut notifier = Self { config, subscribers, active, vapid, ages, schedule };
+        let (subscribers, active, vapid, ages, doubts, schedule) = Default::default();
+        let mut notifier = Self { config, subscribers, active, vapid, ages, doubts, schedule };
         notifier.follow_subscriptions(model)?;
         Ok(notifier)
     }

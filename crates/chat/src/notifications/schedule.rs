@@ -17,7 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 use users::{RateLimit, files_for_silent_receivers};
 
-use super::choice::Progress;
+use super::choice::{Found, Progress};
 use super::siblings::Turn;
 use super::tables::PROGRESS;
 use super::{Active, Notifier};
@@ -252,11 +252,15 @@ impl Notifier {
         };
         let (sidings, bell) = (slots.sidings.clone(), self.schedule.bell.clone());
         let mut progress = it.progress.clone();
-        let Some(notification) =
-            self.next_notification(View::new(model, &asker), &mut progress, it.through)?
-        else {
-            return self.pass(model, id, progress);
-        };
+        let notification =
+            match self.next_notification(View::new(model, &asker), &mut progress, it.through)? {
+                Some(Found::Notification(notification)) => *notification,
+                Some(Found::Doubt(room)) => {
+                    self.await_log(model, id, room);
+                    return Ok(());
+                }
+                None => return self.pass(model, id, progress),
+            };
         let turn = self.active(id).turn(model, id, notification.data.id);
         if turn == Turn::Over {
             return self.pass(model, id, progress);
@@ -314,6 +318,18 @@ impl Notifier {
             return false;
         }
         now.instant - *self.active(id).waits_since.get_or_insert(now.instant) < CATCH_UP
+    }
+
+    /// Serves it again once the room's log may have been read.
+    fn await_log(&mut self, model: &mut Model, id: SubscriptionId, room: RoomId) {
+        let (now, it) = (model.clock().instant(), self.active(id));
+        let (account, through) = (it.subscription.account, it.through);
+        if now - *it.waits_since.get_or_insert(now) < CATCH_UP {
+            self.doubts.check(model, account, room);
+        } else {
+            self.doubts.waive(room, through);
+        }
+        self.serve_in(model, id, RECHECK);
     }
 
     /// Nothing up to `progress` notifies. A restart would find the same, unless the account has changed.

@@ -18,6 +18,9 @@ const GLANCE: usize = 64;
 /// One count looks at so many mentions, which may all be folded.
 const MAX_CHECKED: usize = 2 * MAX_UNREAD as usize;
 
+/// A fresh log has the channel of every message that is older than this, however slow its sender's clock.
+const CHANNEL_COMES_WITHIN: std::time::Duration = mesh::MAX_BEHIND.saturating_add(rooms::FRESH);
+
 /// The timeline's revision, and how much the room had judged. Roles and rules say which mentions count.
 type Basis = (u64, usize);
 
@@ -160,6 +163,7 @@ impl Unread {
         channel: ChannelId,
         position: Position,
     ) -> Result<bool> {
+        let now = model.clock().wall();
         let Model { driver, messages, .. } = &mut *model;
         let community = driver.room(me, room).ok().and_then(Room::community);
         let Some((account, community)) = driver.account(me).zip(community) else {
@@ -171,11 +175,16 @@ impl Unread {
         }
         marks.set(&timeline.database, account, room, channel, position)?;
         let mut read = account.mark(room);
+        // A message can come before its channel. One whose channel never comes must not hold the mark for good.
+        let unnamed_before = match driver.has_fresh_log(room) {
+            true => Position::at(now - CHANNEL_COMES_WITHIN),
+            false => Position::ZERO,
+        };
         timeline.walk_channels(room, read, |position, author, channel| {
             let is_read = author == me
                 || account.ignored.contains(&author)
                 || position <= marks.get(account, room, channel)
-                || community.channel(channel).is_none();
+                || community.channel(channel).is_none() && position < unnamed_before;
             read = if is_read { position } else { read };
             is_read
         })?;

@@ -60,6 +60,16 @@ impl View<'_> {
         Ok(self.is_called(kept, &text) && self.fold(kept, &text)?.is_none())
     }
 
+    /// Whether some records of its room would have a message with this `text` mention the account.
+    pub fn may_be_called(&self, kept: &Kept, text: &str) -> bool {
+        let mentions = text::mentions(&kept.message.post.body.content, text);
+        let is_public =
+            self.account().rooms.get(&kept.room).is_some_and(|it| it.address.kind.is_public());
+        is_public
+            && (mentions.contains(&text::Mention::everybody())
+                || self.answers_to_any(kept, &mentions))
+    }
+
     fn is_called(&self, kept: &Kept, text: &str) -> bool {
         self.is_called_by(kept, &text::mentions(&kept.message.post.body.content, text))
     }

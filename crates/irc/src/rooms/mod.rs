@@ -55,6 +55,8 @@ pub struct Rooms {
     /// At the login, as far as the node knew.
     had_account: bool,
     seats: BTreeMap<Place, Seat>,
+    /// Those of the last channels that were closed. A message from before that may still come.
+    parted: VecDeque<Seat>,
     /// That of the seats.
     memory: Option<Lease>,
     /// Those that the client has been told of.
@@ -98,6 +100,7 @@ impl Rooms {
             had_account: reader.is_starting(),
             reader,
             seats,
+            parted: VecDeque::new(),
             memory,
             invitations,
             reports: BTreeMap::new(),
@@ -139,9 +142,15 @@ impl Rooms {
 
     /// The room whose id a `channel` ends in. A client may know it by an older name.
     fn by_id(&self, channel: &str) -> Option<&Seat> {
-        let name = channel.strip_prefix(PREFIX).filter(|it| !it.contains(PART))?;
+        let name = channel.strip_prefix(PREFIX)?;
         let id = find("room", name, self.seats.keys().map(|it| it.0)).ok()?;
-        self.seats.get(&(id, ChannelId::GENERAL)).filter(|it| it.is_channel())
+        if !name.contains(PART) {
+            return self.seats.get(&(id, ChannelId::GENERAL)).filter(|it| it.is_channel());
+        }
+        let part = seat::part_of(name)?.to_ascii_lowercase();
+        self.seats.values().find(|it| {
+            it.room.id == id && it.part.is_some() && seat::part_of(&it.name) == Some(&part)
+        })
     }
 
     /// The direct room with the account whose id a `nick` ends in. That may have another name by now.

@@ -27,6 +27,7 @@ use crate::output::Output;
 const REBUILT: &str =
     "The node has read your rooms again. Their history has anything that you missed";
 pub const LIVE_AGAIN: &str = "Your rooms are live again";
+const MAX_PARTED: usize = 32;
 const HELD_UP: &str = "Messages in your rooms are held up";
 
 /// Asks for what a client has not been told.
@@ -217,7 +218,12 @@ impl Rooms {
             self.seats.entry(*room).and_modify(|seat| seat.advise(out));
         }
         for message in &updates.messages {
-            let Some(seat) = self.seats.get_mut(&(message.room, message.channel)) else { continue };
+            let Some(seat) = self.seats.get_mut(&(message.room, message.channel)) else {
+                if message.folded.is_none() && !updates.rebuilt && !self.posts.remove(message.id) {
+                    self.tell_of_last_words(message, out);
+                }
+                continue;
+            };
             let is_repeat = updates.rebuilt && message.position <= seat.latest;
             seat.latest = seat.latest.max(message.position);
             let is_old = message.position <= seat.shown;
@@ -242,6 +248,22 @@ impl Rooms {
             let head = [&*source.0, Post::verb(said.is_notice), seat.target(*account, out)];
             out.post(&Post::in_room(head, said, seat.latest.time(), *of, out));
         }
+    }
+
+    /// A message has crossed the closing of its channel. A client may drop a line to one that it has left.
+    fn tell_of_last_words(&self, message: &Message, out: &mut Output) {
+        if let Some(seat) = self.parted_seat(message).filter(|it| message.position > it.shown) {
+            let from = Source::new(&self.reader.caller, message.account, &message.name, &out.node);
+            let start = format!("In {}, before it closed: <{}>", seat.name, from.nick());
+            // Each piece fits in a line with its author, so that none passes for the service's own words.
+            let text = Vec::from_iter(message.said().text.replace(['\r', '\n'], " ").chars());
+            tell(text.chunks(60).map(|it| format!("{start} {}", String::from_iter(it))), out);
+        }
+    }
+
+    /// That of the message's channel, if it has been closed lately.
+    pub(super) fn parted_seat(&self, message: &Message) -> Option<&Seat> {
+        self.parted.iter().find(|it| it.place() == (message.room, message.channel))
     }
 
     fn tell_of_deletions(&mut self, updates: &Updates, out: &mut Output) {
@@ -281,21 +303,21 @@ impl Rooms {
     }
 
     fn leave_all_but(&mut self, rooms: &[Room], open: &BTreeSet<Place>, out: &mut Output) {
-        self.seats.retain(|place @ (id, _), seat| {
-            match rooms.iter().find(|room| room.id == *id && !room.left) {
-                Some(_) if open.contains(place) => return true,
+        for ((id, _), seat) in self.seats.extract_if(.., |place, _| !open.contains(place)) {
+            match rooms.iter().find(|room| room.id == id && !room.left) {
                 Some(room) if room.role.is_some() => {
-                    out.relay("PART", &[&seat.name, "The channel is closed"])
+                    out.relay("PART", &[&seat.name, "The channel is closed"]);
+                    self.parted.truncate(MAX_PARTED - 1);
+                    self.parted.push_front(Seat { people: None, ..seat });
                 }
-                _ if !seat.is_channel() => _ = self.closed.insert(*id, seat.latest),
+                _ if !seat.is_channel() => _ = self.closed.insert(id, seat.latest),
                 None => out.relay("PART", &[&seat.name]),
                 Some(room) => {
                     let reason = if room.banned { "Banned" } else { "Removed" };
                     out.send("KICK", &[&seat.name, &out.nick.clone(), reason]);
                 }
             }
-            false
-        });
+        }
         while self.closed.len() > MAX_TOLD {
             self.closed.pop_first();
         }

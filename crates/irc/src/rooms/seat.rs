@@ -149,6 +149,11 @@ pub fn channel(name: &str, id: RoomId) -> String {
     format!("{PREFIX}{}", handle(name, &id)).to_ascii_lowercase()
 }
 
+/// What stands between the room's name and its digits, such as `seeds`, if that names a community's channel.
+pub fn part_of(name: &str) -> Option<&str> {
+    Some(name.split_once(PART)?.1.rsplit_once('-')?.0)
+}
+
 /// A seat for each of the room's open channels, the general one first.
 pub fn seats(mut room: Room) -> Vec<Seat> {
     let Some(community) = room.community.take() else {
@@ -175,7 +180,11 @@ fn part_name(room: &Room, part: &str) -> String {
     const MAX_PART: usize = 24;
     let whole = channel(&room.name, room.id);
     let (stem, digits) = whole[1..].rsplit_once('-').expect("a handle ends in digits");
-    let part = &part[..part.floor_char_boundary(MAX_PART)];
+    // Two long names may begin alike.
+    let part = &match ChannelId::candidates(part).next().filter(|_| part.len() > MAX_PART) {
+        Some(hash) => format!("{}~{hash}", &part[..part.floor_char_boundary(MAX_PART - 9)]),
+        None => part.into(),
+    };
     let stem = &stem[..stem.floor_char_boundary(BOTH - part.len())];
     format!("{PREFIX}{stem}{PART}{part}-{digits}")
 }

@@ -97,11 +97,10 @@ impl Task {
         // A client goes on from the last line that it saw, so an echo must not overtake others' messages.
         self.catch_up_to(&sent).await;
         self.then(move |rooms, out| {
-            let seat = rooms
-                .seats
-                .get(&(sent.room, sent.channel))
-                .filter(|_| out.caps.has(Cap::EchoMessage));
-            seat.into_iter().for_each(|it| out.post(&it.post(&rooms.reader.caller, &sent, out)));
+            let seat = rooms.seats.get(&(sent.room, sent.channel)).or(rooms.parted_seat(&sent));
+            if let Some(seat) = seat.filter(|_| out.caps.has(Cap::EchoMessage)) {
+                out.post(&seat.post(&rooms.reader.caller, &sent, out));
+            }
         });
         Ok(())
     }

@@ -149,6 +149,15 @@ impl<E> Job<E> {
         }
     }
 
+    /// Whether it is a call that changes the room, and has yet to get its turn. An account's keep their order, though
+    /// an earlier one may have more to read.
+    fn is_waiting_change(&self) -> bool {
+        use Action::{CatchUp, Refresh, Send, Typing};
+        matches!(&self.task, Task::Act(it) if !matches!(it, Send { .. } | Typing | CatchUp | Refresh))
+            && matches!(self.stage, Stage::Waiting)
+            && !self.has_turn()
+    }
+
     pub fn link_key(&self) -> Option<Identity> {
         let Task::Join(key) = &self.task else { return None };
         key.map(|seed| Identity::from_seed(seed.0))
@@ -359,11 +368,16 @@ impl<E: Clone> Space<E> {
         jobs.iter().for_each(|job| turn.update(job));
         let mut finished = Vec::new();
         let mut is_send_held = jobs.iter().any(|job| job.is_straggler(&self.room));
-        let mut earlier = BTreeSet::new();
+        let (mut earlier, mut changing) = (BTreeSet::new(), BTreeSet::new());
         for job in &mut jobs {
+            if job.is_waiting_change() && changing.contains(&job.account) {
+                earlier.extend(job.side().map(|side| (job.account, side)));
+                continue;
+            }
             if let Some(side) = job.side() {
                 earlier.insert((job.account, side));
                 if earlier.contains(&(job.account, side.opposite())) {
+                    changing.extend(job.is_waiting_change().then_some(job.account));
                     continue;
                 }
             }
@@ -374,6 +388,7 @@ impl<E: Clone> Space<E> {
                 }
             }
             is_send_held |= job.is_waiting_send();
+            changing.extend(job.is_waiting_change().then_some(job.account));
             turn.update(job);
         }
         let has_had_turn = |job: &&Job<E>| matches!(job.stage, Stage::Over(_)) && job.has_turn();
@@ -592,7 +607,21 @@ impl<E: Clone> Space<E> {
                 (if cx.siblings.is_empty() { Need::Within(FRESH) } else { Need::New }, own_messages)
             }
             Task::Act(Action::Typing) if is_moderated => (Need::Within(FRESH / 2), None),
-            Task::Act(Action::Typing) => (Need::Any, None),
+            Task::Act(Action::Typing) => {
+                _ = self.log.require(cx, caller, job.number, Need::Within(FRESH / 2));
+                (Need::Any, None)
+            }
+            // The other may have left, and must then be asked again. That is no reason to refuse the message.
+            Task::Act(Action::Send { .. })
+                if !is_moderated
+                    && cx.now.instant + PATIENCE < job.deadline + LONGEST_WAIT
+                    && matches!(
+                        self.log.require(cx, caller, job.number, Need::Within(FRESH)),
+                        Ok(false)
+                    ) =>
+            {
+                return Ok(false);
+            }
             Task::Act(Action::Send { .. }) => (Need::Any, own_messages),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) | Task::Look => (Need::New, Some(Need::New)),
@@ -603,7 +632,7 @@ impl<E: Clone> Space<E> {
             _ => (Need::New, if_listing(Need::New)),
         };
         let mut is_read = self.log.require(cx, caller, job.since, log).map_err(Error::Network)?;
-        if is_read && is_moderated && matches!(job.task, Task::Act(Action::Send { .. })) {
+        if is_read && matches!(job.task, Task::Act(Action::Send { .. })) {
             _ = self.log.require(cx, caller, job.number, Need::Within(FRESH - READ_AHEAD));
         }
         if is_read && job.is_join() {

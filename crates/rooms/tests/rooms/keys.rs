@@ -115,7 +115,7 @@ fn a_private_room_holds_1000_members_and_moves_in_two_publishes() {
 }
 
 #[test]
-fn a_message_is_one_publish_and_only_a_quiet_moderated_room_takes_a_read() {
+fn a_message_is_one_publish_and_only_a_quiet_room_takes_a_read() {
     for kind in [Kind::Public, Kind::Direct, Kind::Private] {
         let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
         let room = match kind {
@@ -135,7 +135,7 @@ fn a_message_is_one_publish_and_only_a_quiet_moderated_room_takes_a_read() {
                 world.nodes[ada.node].reads - reads,
             )
         };
-        assert_eq!(cost(false), (1, 117, usize::from(kind != Kind::Direct)));
+        assert_eq!(cost(false), (1, 117, 1));
         assert_eq!(cost(true), (1, 117, 0));
     }
 }
