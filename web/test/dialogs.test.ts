@@ -107,3 +107,16 @@ test("a withdrawn invitation is no longer listed", async (t) => {
   await ada.api.call("remove", { room, who: bob.id });
   await eventually(async () => assert.deepEqual((await me(bob.api)).invitations, []));
 });
+
+test("a level that the network lacks is told of, and stays chosen", async (t) => {
+  const { ada } = await pair(t, "public");
+  await ada.page.getByRole("button", { name: "Room", exact: true }).click();
+  const level = dialog(ada.page).getByLabel("Notify me of");
+  await cluster.partition(relay, async () => {
+    await eventually(async () => assert.ok((await me(ada.api)).rooms[0]?.held_up));
+    await level.selectOption("All messages");
+    await dialog(ada.page).getByText("holds on this node").waitFor();
+    await ada.page.locator("dialog[aria-busy]").waitFor({ state: "detached" });
+    assert.equal(await level.inputValue(), "all");
+  });
+});

@@ -157,6 +157,7 @@ test("an exported account has its rooms on another node", async (t) => {
   await closed(page);
   await choose(page, "Garden");
   await shows(page, ["old node"]);
+  await ada.page.getByText("Your account has moved").waitFor({ state: "attached" });
   await say(page, "new node");
   await shows(bob.page, ["old node", "new node"]);
   assert.deepEqual(await bob.page.locator(".message .sender").allTextContents(), ["Ada"]);

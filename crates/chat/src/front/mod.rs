@@ -182,14 +182,24 @@ impl Chat {
         call: Call,
         memory: Option<Arc<Lease>>,
     ) -> Result<Json, Refusal> {
-        let (errand, answer) = Errand::new(user, call, memory);
-        _ = self.errands().send(errand);
-        tokio::time::timeout(DEADLINE, answer)
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or_else(too_late)?
-            .0
+        let deadline = tokio::time::Instant::now() + DEADLINE;
+        let mut next = Some(call);
+        while let Some(call) = next {
+            // An engine that meets a damaged room drops all its calls, and the next one can answer the others' reads.
+            let again = call.only_reads().then(|| call.clone());
+            let (errand, answer) = Errand::new(user.clone(), call, memory.clone());
+            _ = self.errands().send(errand);
+            match tokio::time::timeout_at(deadline, answer).await {
+                Ok(Ok((answer, _))) => return answer,
+                Ok(Err(_)) => {
+                    next = again.filter(|_| {
+                        self.engine.lock().is_some() && tokio::time::Instant::now() < deadline
+                    })
+                }
+                Err(_) => break,
+            }
+        }
+        Err(too_late())
     }
 
     /// Runs `work` where waiting for the disk holds up no connection.
