@@ -22,7 +22,7 @@ The reserve belongs to the user, so importing other accounts brings no new one. 
 | call | is answered after |
 |---|---|
 | `rename`, `ignore`, `unignore`, `notify`, `decline`, `import`, and a sign-up's name | the backup has it. All were early |
-| a new account's first `create`, `join` or setting | the users' log in the network has its key. These were early on a lone node |
+| a new account's first change | the users' log in the network has its key. These were early on a lone node |
 | `mark_read` | [both files have it](a-read-mark-outlasts-the-timeline.md). It was early for one. It does not wait for the network |
 | a room's changes and messages | the network has them, as before |
 | devices, hooks, links and subscriptions | the users' log has them, by that log's own rule |

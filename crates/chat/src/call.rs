@@ -588,23 +588,6 @@ impl Call {
         }
     }
 
-    /// Whether it changes something for an account that need not be in any room.
-    pub(super) fn may_be_first_write(&self) -> bool {
-        use Call::*;
-        matches!(
-            self,
-            Rename { .. }
-                | Ignore { .. }
-                | Unignore { .. }
-                | Create { .. }
-                | CreateCommunity { .. }
-                | Join { .. }
-                | Accept { .. }
-                | Decline { .. }
-                | Direct { .. }
-        )
-    }
-
     pub fn only_reads(&self) -> bool {
         use Call::*;
         matches!(

@@ -26,9 +26,6 @@ const LONG_POLL: Duration = Duration::from_secs(8);
 static LOOKUPS: Semaphore = Semaphore::const_new(8);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The longest that an answer waits for the network to store a new account's key.
-const KEY_PATIENCE: Duration = Duration::from_secs(5);
-
 /// Makes calls with one token.
 #[derive(Clone)]
 pub struct Caller {
@@ -118,11 +115,7 @@ impl Caller {
             }
             Call::Import { .. } => {
                 let answer = self.ask(call).await?;
-                self.await_key().await.and(chat.service.users.share().await).map(|()| answer)
-            }
-            call if call.may_be_first_write() => {
-                let answer = self.run(call).await?;
-                return self.await_key().await.map(|()| answer);
+                chat.service.users.share().await.map(|()| answer)
             }
             call if call.only_reads() => return self.run(call).await,
             call => {
@@ -131,20 +124,6 @@ impl Caller {
             }
         };
         answer.map(Json::from)
-    }
-
-    /// A user's first call makes their account. What it does there is lost with the machine until the users' log
-    /// in the network has the key.
-    async fn await_key(&self) -> Result<(), Refusal> {
-        let (users, user) = (&self.chat.service.users, self.user.clone());
-        let is_owed = self.chat.with_users(move |users| Ok(users.owes_account(&user)));
-        if users.await_network(Duration::ZERO).await
-            || !is_owed.await?
-            || users.await_network(KEY_PATIENCE).await
-        {
-            return Ok(());
-        }
-        Err(Refusal::new(Code::Unavailable, rooms::UNSAVED))
     }
 
     pub(super) fn check_rate(&self) -> Result<(), Refusal> {

@@ -68,13 +68,6 @@ impl Users {
         charge(user, 0, || self.add(state, &[record(user, key, rank.saturating_add(1))]))
     }
 
-    /// Whether the network has yet to store the key of an account of theirs.
-    pub fn owes_account(&self, owner: &User) -> bool {
-        let replica = &self.state.lock().replica;
-        let mut owed = replica.owed().iter().filter_map(|place| replica.log.record(*place));
-        owed.any(|it| matches!(it, Record::Account { user, .. } if user == owner.id))
-    }
-
     /// That of the account which the user is served.
     pub fn stay(&self, user: &User) -> Option<Stay> {
         self.state.lock().replica.log.account(user.id).map(|it| it.stay(user.id))
