@@ -4,7 +4,8 @@
 2. A relay has one subscriber, whose feed keeps up.
 3. For 25 s, five more subscribe there each second, and leave once they are answered.
 
-Promise: in calm, honest requests are served (P46), and live messages take 600 ms (P48). Release 0.5.0 keeps both here.
+Promise: in calm, honest requests are served (P46), and live messages take 600 ms (P48).
+Release 0.5.0 read only if the feed had paused for a second, and refuses far fewer.
 Cause: each newcomer makes the shared stream read history (`Follower::catch_up` in crates/mesh/src/streams/follow/follower.rs).
 That fetches again what the feed is bringing, ends only once it has outrun the topic, and holds all live messages meanwhile.
 
