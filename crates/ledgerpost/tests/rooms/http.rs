@@ -182,7 +182,9 @@ async fn sends_that_are_on_their_way_when_their_user_is_revoked_get_no_lasting_r
     let (answer, ()) =
         tokio::join!(bob.try_once("send", json!({ "room": room, "text": long })), async {
             eventually(true, async || published().await > before + 20_000).await;
-            bob.node.endpoint().revoke_user("bob").await.unwrap();
+            // It holds at once, though the network cannot store it either.
+            let refusal = bob.node.endpoint().revoke_user("bob").await.unwrap_err().to_string();
+            assert!(refusal.contains(client::REVOCATIONS_OWED), "{refusal}");
         });
     assert_eq!(code(answer), Some(Code::Unavailable));
     let doubt = next_answer(&mut stream).await;
