@@ -40,3 +40,17 @@ All of this is from reading.
 - `misses_no_try` now serves only keepers of 0.5.0.
 - What remains of old messages is not about tries. A resumed cursor has no outset, and a stream's outset is of no use once its first keepers have left. Both need the outset in the cursor.
 - A newcomer's outset would best come from one read of marks, with no wait for the feed. See [why every newcomer reads](every-newcomer-reads.md).
+
+## Trials
+
+| run | result |
+|---|---|
+| 400 further plans of the test above | No miss. |
+| 300 fresh seeds, from 93000000 | One swap, in 93000264. Its origin had been restored from a disk that was copied after a clean stop, and named the predecessor in that copy's note. The reader did as it was told. |
+| 60 chatty seeds, from 93100000 | None failed. On 0.5.0 one had a publish refused. |
+| The 24 fixed chatty seeds | They pass. On two earlier builds one failed, 171 and then 167. In each, a reader of small pages was still going through a lap after one that had broken, which is a known issue. In 167 a stream that kept resuming was behind too. |
+| `resume_skips_what_passed_a_held_message` beside 0.5.0, by the strict rule | 12 of 12 pass. |
+
+The imitated machines gave no usable figure: other work starved them, and 0.5.0 collapsed there too.
+
+**A lead.** Beside a keeper that hides messages and two dead ones, a partial page with room for one more message can get an empty answer from the liar. It then drops that keeper's mark, and the next lap repeats everything and may break in the same way.
