@@ -80,10 +80,12 @@ pub enum Command {
     /// Subscribes from now on, for users who have no cursor. Where another stream would end with
     /// [`Refusal::TooLate`], this one gives the message.
     Listen { topic: Topic },
-    /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far, by a
-    /// read that has yet to begin. A feed may be behind however lately it has been heard.
+    /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far. That takes
+    /// a read, unless its feed has just brought a report that is under a second old.
     /// Answered by [`Reply::CaughtUp`], unless the subscription ends. Further ones before that share it.
     CatchUp,
+    /// The core's own. The same, always by a read that has yet to begin.
+    Sweep,
     /// The same for what had been acknowledged when it subscribed. One that began with a read has that already.
     ConfirmStart,
     /// The core's own. The same for what had been acknowledged by then, which a live feed shows with no read.

@@ -256,7 +256,7 @@ impl Core {
             }
             Command::TestAddress | Command::Ping => return,
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
-            Command::Confirm(_) => unreachable!("it is the core's own"),
+            Command::Sweep | Command::Confirm(_) => unreachable!("it is the core's own"),
         };
         self.replies.push((call, reply));
     }

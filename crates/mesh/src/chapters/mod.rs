@@ -162,7 +162,7 @@ impl Chapters {
                 }
                 None
             }
-            Command::CatchUp | Command::ConfirmStart | Command::Confirm(_)
+            Command::CatchUp | Command::Sweep | Command::ConfirmStart | Command::Confirm(_)
                 if let Some(stream) = self.streams.get_mut(&call) =>
             {
                 stream.catch_up(now.instant, &mut self.calls, &command);

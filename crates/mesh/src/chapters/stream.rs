@@ -61,6 +61,7 @@ pub struct Stream {
 enum Demand {
     CatchUp,
     Confirm(Instant),
+    Sweep,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -155,8 +156,9 @@ impl Stream {
                 return calls.reply(self.call, Reply::CaughtUp(Ok(())));
             }
             (None, Command::Confirm(through)) => Demand::Confirm(*through),
+            (None, Command::CatchUp) => Demand::CatchUp,
             // One answer must do for both.
-            _ => Demand::CatchUp,
+            _ => Demand::Sweep,
         };
         self.awaited = Some(now + DEADLINE);
         self.legs.values_mut().for_each(|leg| leg.currency = Currency::Unknown);
@@ -587,6 +589,7 @@ impl Leg {
             let command = match demand {
                 Demand::CatchUp => Command::CatchUp,
                 Demand::Confirm(through) => Command::Confirm(through),
+                Demand::Sweep => Command::Sweep,
             };
             calls.push(Action::Command(call, command));
         }

@@ -354,6 +354,7 @@ impl Core {
             | Command::More { .. }
             | Command::Listen { .. }
             | Command::CatchUp
+            | Command::Sweep
             | Command::ConfirmStart
             | Command::Confirm(_)
             | Command::Unsubscribe => self.on_stream_command(call, command),

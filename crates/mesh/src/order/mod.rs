@@ -5,7 +5,7 @@
 //! because its time is up. Other senders go on, with cursors that name what they have passed ([`recall`]).
 //!
 //! Subscriptions pass through here, and it needs of the parts below only their cursors,
-//! [`Command::History`], [`Command::CatchUp`] and [`Command::Confirm`].
+//! [`Command::History`], [`Command::Sweep`] and [`Command::Confirm`].
 
 mod given;
 mod held;

@@ -175,7 +175,7 @@ impl Reading {
                 ))
             }
             None => {
-                shared.actions.push_back(Action::Command(stream.call, Command::CatchUp));
+                shared.actions.push_back(Action::Command(stream.call, Command::Sweep));
                 Kind::Sweep
             }
         };

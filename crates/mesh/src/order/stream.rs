@@ -222,7 +222,7 @@ impl Stream {
             }
             // One answer must do for its own read too.
             let is_sweeping = self.hold.as_ref().is_some_and(|it| it.reading.is_sweeping());
-            return Some(if is_sweeping { Command::CatchUp } else { command });
+            return Some(if is_sweeping { Command::Sweep } else { command });
         }
         self.paced = self.paced.and(Some(now));
         // Where no read can end that wait, it goes on: to what it lacks, or else to its limit.

@@ -118,7 +118,8 @@ impl Streams {
             Command::More { limit, max_bytes } => {
                 self.followers.read_backlog(cx, call, (limit, max_bytes))
             }
-            Command::CatchUp => self.followers.catch_up(cx, call),
+            Command::CatchUp => self.followers.catch_up_unless_current(cx, call),
+            Command::Sweep => self.followers.catch_up(cx, call),
             Command::ConfirmStart => self.followers.confirm_start(cx, call),
             Command::Confirm(through) => self.followers.confirm(cx, call, through),
             Command::Unsubscribe => self.followers.remove(call),

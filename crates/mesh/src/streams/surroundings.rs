@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Now, Refusal, Set, TopicId};
 use ledger::{Lane, Price};
-use membership::{Group, View};
+use membership::{Abilities, Group, View};
 
 use super::host::{Host, Log};
 use super::room::Room;
@@ -166,10 +166,15 @@ impl Host for Surroundings<'_> {
     }
 
     fn can_ring(&self, topic: TopicId) -> bool {
-        // No store need have room for a stranger's link. And a smaller group has cursors that only a read can
-        // vet when it grows.
+        // No store need have room for a stranger's link. A smaller group has cursors that only a read can vet
+        // when it grows. And a store that is too old to link to can still be a keeper.
+        let directory = self.net.directory;
+        let all_ring = |it: &Group| directory.all_can(it, Abilities::BELLS);
         self.is_member
-            && self.group_at(topic.prefix()).is_some_and(|it| it.keepers.len() == base::GROUP)
+            && self
+                .group_at(topic.prefix())
+                .is_some_and(|it| it.keepers.len() == base::GROUP && all_ring(it))
+            && all_ring(directory.group(directory.position_of(&self.id)))
     }
 
     fn cell_groups(&self) -> Vec<&Group> {

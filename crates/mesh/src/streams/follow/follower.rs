@@ -15,12 +15,15 @@ use crate::client::Cut;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::streams::host::Cx;
+use crate::streams::sighting::Sighting;
 use crate::streams::{HELD_UP, Headway};
 use crate::timers::Timers;
 use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{MAX_PRINTS, Print, Start};
 
+/// A feed whose last report is no older counts as [caught up](crate::Command::CatchUp).
+const CURRENT: Duration = Duration::from_secs(1);
 /// After an interruption this long, messages may have come and expired with no report left to say so.
 pub const LONG_ABSENCE: Duration = Duration::from_secs(15);
 /// The same if its channel has only waited for a turn, and the retention is known to be far longer.
@@ -72,6 +75,9 @@ pub struct Follower {
     moved: Instant,
     pub fed: Option<Instant>,
     pub suspicion: Option<Box<Suspicion>>,
+    /// The keepers' clock, by the quickest that any word of it has come, and how far the feed has come by that.
+    keepers_clock: Sighting,
+    fed_through: Stamp,
     /// It has no feed to thank for its first cursor, so nothing from before it is still to come.
     pub began_by_reading: bool,
     /// By when it must say that it has [caught up](crate::Command::CatchUp), or else [`Instant::MAX`].
@@ -137,6 +143,8 @@ impl Follower {
             moved: cx.now,
             fed: None,
             suspicion: None,
+            keepers_clock: Sighting::default(),
+            fed_through: Stamp(0),
             began_by_reading: false,
             awaited: Instant::MAX,
             clock: Clock::default(),
@@ -202,6 +210,7 @@ impl Follower {
         };
         let tally = self.tally.get_or_insert_with(begin);
         tally.regroup(cx.host.group(start.topic));
+        self.keepers_clock.note(cx.now, start.clock);
         let outage = self.outage.take();
         let retention = retention.filter(|_| matches!(outage, Some((Refusal::Backlogged, _))));
         let long = (retention.unwrap_or_default() / 16).clamp(LONG_ABSENCE, LONGEST_ABSENCE);
@@ -260,6 +269,9 @@ impl Follower {
                 tally.on_live(arrived, cx.host.now().wall);
             }
             if tally.take(cx.now, batch, false).is_ok() {
+                self.fed_through =
+                    batch.reports.iter().map(|it| it.to).fold(self.fed_through, Stamp::max);
+                self.keepers_clock.note(cx.now, self.fed_through);
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor.marks) {
                     let (arrived, due) = (Stamp::MAX, cx.now);
                     self.suspect(Lack { print: None, arrived, due, is_certain: false });
@@ -275,6 +287,12 @@ impl Follower {
             }
         }
         self.give(cx)
+    }
+
+    /// Whether its feed has just brought a recent report. One that is behind brings only old ones.
+    pub fn is_current(&self, now: Instant) -> bool {
+        let has_been_fed = self.is_live() && !self.is_quiet && self.fed_through > Stamp(0);
+        has_been_fed && self.keepers_clock.reading(now) - self.fed_through < CURRENT
     }
 
     /// A source may be cut off or behind, so only a read shows that nothing is missing.

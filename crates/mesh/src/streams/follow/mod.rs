@@ -187,6 +187,14 @@ impl Followers {
         });
     }
 
+    /// A read would fetch again what a busy feed is bringing, and hold that up meanwhile.
+    pub fn catch_up_unless_current(&mut self, cx: &mut Cx, call: Call) {
+        match self.all.get(&call).filter(|it| it.is_current(cx.now) && !it.owes_answer()) {
+            Some(_) => cx.out.reply(call, Reply::CaughtUp(Ok(()))),
+            None => self.catch_up(cx, call),
+        }
+    }
+
     pub fn confirm_start(&mut self, cx: &mut Cx, call: Call) {
         match self.all.get(&call).filter(|it| it.began_by_reading && !it.owes_answer()) {
             Some(_) => cx.out.reply(call, Reply::CaughtUp(Ok(()))),
