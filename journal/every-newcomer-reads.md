@@ -21,3 +21,12 @@ N34 ends with it: the read passes what the fast clocks stamped before anybody li
 **Tests.** `one_who_joins_a_busy_feed_that_is_behind…`, `a_new_stream_gives_nothing_that_was_stamped_while_all_clocks_were_fast`, and both cases.
 
 **Cost.** One read for a newcomer to a busy topic, as to an idle one before. A node makes one at a time for a topic, and its live messages wait for it. If the feed is so far behind that reading its backlog takes 8 s, the newcomer is refused.
+
+## That cost was too high
+
+A model tester broke it in plain use: `newcomers_stall_a_busy_stream`. The read fetched again what the feed was bringing, over the same uplinks, and held the feed up. With 90 messages of 4 kB a second, 110 of 111 newcomers were refused, and the listener fell 13 s behind.
+
+**So the first option is built after all.** "The reader knows the arrival clock only from that same feed" was a wrong guess. It has the feed's start too, and a feed that falls behind was once on time. A follower keeps that clock by the quickest word that it has had, and counts as caught up if its last report is under a second old by it.
+A stream's first subscriber still reads, which N34 needs. All 125 newcomers of that case are now served, and the listener is at most 1.4 s behind.
+
+**Left.** A feed that really is behind still takes the read. `lagging_feed_gives_old_messages` has about 8 s of backlog, and its newcomer was refused in half of the runs. She now tries again there, and the refusal is the open case `lagging_feed_refuses_a_newcomer`. It ends only when a newcomer has an outset of her own.

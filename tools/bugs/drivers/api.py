@@ -78,6 +78,10 @@ class Api:
 
     def listen(self, topic: str) -> list[Json]:
         """A list that fills with the topic's live messages."""
+        return self.try_to_listen(topic)[1]
+
+    def try_to_listen(self, topic: str) -> tuple[int, list[Json]]:
+        """The same, with the status."""
         stream = self.open("GET", topic_path(topic, "events"), timeout=120)
         heard: list[Json] = []
 
@@ -88,7 +92,7 @@ class Api:
                         heard.append(json.loads(line[5:]))
 
         background(read)
-        return heard
+        return stream.status, heard
 
     def peers(self) -> dict[str, Json]:
         return {peer["id"]: peer for peer in self.call("GET", "/v1/peers")[1].get("peers", [])}
