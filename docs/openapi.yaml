@@ -2270,6 +2270,7 @@ components:
         replies: { type: integer, minimum: 0, maximum: 999, description: "In its own thread." }
         via: { type: [string, "null"], description: "Show it beside the name, and never in its place." }
         folded: { enum: [unapproved, timeout, slow_mode, mentions, announcements, closed, no_channel, null], description: "The rule that it breaks." }
+        replaces: { $ref: "#/components/schemas/MessageId", description: "Only in updates. It is no news, and had this id." }
 
     Quote:
       type: object

@@ -1,5 +1,7 @@
 # A retry through a sibling is one message
 
+**This is the design of 0.5.0.** Its guessing of ids has given way to [one send is one message](one-send-is-one-message.md).
+
 ## The problem
 
 A post is signed for its node, so that no other can keep it from expiring. A retry through a [sibling](siblings.md) therefore had another id, and was a second message.

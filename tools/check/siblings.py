@@ -13,7 +13,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field, replace
@@ -34,6 +34,8 @@ OUTAGE, REVOCATION, MARKS, START = 5, 60, 300, 30
 WAIT, FAULT = 2.0, 7
 MAX_FAILOVERS = 16
 RATE, STORES = 1000, 5
+SPAM_PAUSE = 2.0
+EDITED = ", edited"
 
 
 def ask(node: Node, path: str, fields: object = None, timeout: float = WAIT) -> tuple[int, Any]:
@@ -59,8 +61,8 @@ class Client:
         following = self.urls[(self.urls.index(self.node.api) + 1) % len(self.urls)]
         self.node = replace(self.node, api=api or following)
 
-    def __call__(self, kind: str, **fields: object) -> Any:
-        deadline, failovers = time.time() + PATIENCE, 0
+    def __call__(self, kind: str, failovers: int = 0, **fields: Any) -> Any:
+        deadline = time.time() + PATIENCE
         for tries in count():
             extra = {"failovers": failovers} if "key" in fields and failovers else {}
             patience = min(WAIT * 2 ** (tries // len(self.urls)), api.TIMEOUT)
@@ -86,6 +88,10 @@ class Stage:
         self.faults: list[str] = []
         self.sent: dict[str, str] = {}
         """The text of each acknowledged message, by its id."""
+        self.edited: set[str] = set()
+        self.liked: set[str] = set()
+        self.purged: set[str] = set()
+        """The first texts of the messages for which that was acknowledged."""
         self.slowest: Counter[str] = Counter()
         self.revoked: dict[str, float] = {}
         self.started: dict[str, float] = {}
@@ -114,7 +120,7 @@ class Stage:
         self.started[node.name] = time.time()
         self.network.start([node])
 
-    def timed(self, client: Client, kind: str, **fields: object) -> Any:
+    def timed(self, client: Client, kind: str, **fields: Any) -> Any:
         began, answer = time.time(), client(kind, **fields)
         took = time.time() - began
         self.slowest[self.fault] = max(self.slowest[self.fault], round(took * 1000))
@@ -125,9 +131,34 @@ class Stage:
     def write(self, client: Client, room: str, draw: random.Random) -> None:
         while not self.stop_writing.wait(draw.uniform(0, 0.3)):
             text = f"m{next(self.numbers)}"
-            self.sent[self.timed(client, "send", room=room, text=text, key=text)["id"]] = text
+            if draw.random() < 0.05:
+                self.timed(client, "rename", name=f"as of {text}")
+            message = {"room": room, "text": text, "key": text}
+            if draw.random() < 0.1:
+                # Another tab sends it too, through any sibling, and never learns how that ends.
+                tab = replace(client.node, api=draw.choice(client.urls))
+                threading.Thread(target=ask, args=(tab, "/v1/chat/send", message), daemon=True).start()
+            id = self.timed(client, "send", **message)["id"]
+            self.sent[id] = text
+            if draw.random() < 0.2:
+                self.timed(client, "edit", room=room, message=id, text=text + EDITED)
+                self.edited.add(text)
+            if draw.random() < 0.2:
+                self.timed(client, "react", room=room, message=id, emoji="👍")
+                self.liked.add(text)
             if draw.random() < 0.2:
                 self.timed(client, "messages", room=room)
+
+    def spam(self, client: Client, moderator: Person, room: str) -> None:
+        """Each message is purged, and then retried through the next sibling, as if its answer had been lost."""
+        account = client("me")["account"]
+        while not self.stop_writing.wait(SPAM_PAUSE):
+            text = f"s{next(self.numbers)}"
+            client("send", room=room, text=text, key=text)
+            moderator("purge", room=room, who=account)
+            self.purged.add(text)
+            client.move()
+            client("send", failovers=1, room=room, text=text, key=text)
 
     def follow(self, client: Client, shown: dict[str, str]) -> None:
         me, deleted = client("me"), set[str]()
@@ -256,17 +287,26 @@ class Stage:
                 break
         self.network.await_health([paused, cut])
 
-    def pages(self, person: Person) -> list[tuple[str, str]]:
+    def pages(self, person: Person) -> list[tuple[str, str, int]]:
+        """Each message's id, its text and its count of reactions."""
         messages = []
         for room in self.rooms:
             pages = [person("messages", room=room, limit=500)]
             while older := pages[-1]["older"]:
                 pages.append(person("messages", room=room, limit=500, before=older))
-            messages += [(it["id"], it["text"]) for page in pages for it in page["messages"]]
+            messages += [(it["id"], it["text"], len(it["reactions"])) for page in pages for it in page["messages"]]
         return messages
 
-    def compare(self, reader: str, messages: list[tuple[str, str]]) -> Iterator[str]:
-        texts = Counter(text for _, text in messages)
+    def check_amendments(self, messages: list[tuple[str, str, int]]) -> Iterator[str]:
+        for _, text, reactions in messages:
+            first = text.removesuffix(EDITED)
+            if first in self.purged:
+                yield f"{first} is shown, though it was purged"
+            if (text != first, reactions) != (first in self.edited, int(first in self.liked)):
+                yield f"{first} is shown as {text!r}, with {reactions} reactions"
+
+    def compare(self, reader: str, shown: Iterable[str]) -> Iterator[str]:
+        texts = Counter(text.removesuffix(EDITED) for text in shown)
         if lost := set(self.sent.values()) - set(texts):
             yield f"{reader} lacks {len(lost)} messages, such as {min(lost)}"
         if doubled := [text for text, number in texts.items() if number > 1]:
@@ -285,8 +325,9 @@ def check(stage: Stage) -> Iterator[str]:
     users = [stage.user(node, f"user{number}") for number, node in enumerate(stage.siblings)]
     bob, bot = Person(stage.user(stage.outside, "bob")), Person(stage.user(first, "bot"))
     stage.rooms = [bob("create", name=kind, kind=kind)["room"] for kind in ("private", "public")]
+    spammer = stage.user(first, "spammer")
     for room in stage.rooms:
-        for user in users:
+        for user in [*users, spammer]:
             Person(user)("join", link=bob("link", room=room)["link"])
     alerts = bob("create", name="alerts")["room"]
     bot("join", link=bob("link", room=alerts)["link"])
@@ -316,6 +357,7 @@ def check(stage: Stage) -> Iterator[str]:
                 for room in stage.rooms:
                     draw = random.Random(network.random.random())
                     writers.append(pool.submit(stage.write, stage.client(user), room, draw))
+            writers += [pool.submit(stage.spam, stage.client(spammer), bob, room) for room in stage.rooms]
             network.wait(15, 15)
             calm = Counter(stage.notified())
             if not calm or max(calm.values()) > 1:
@@ -330,12 +372,13 @@ def check(stage: Stage) -> Iterator[str]:
 
             def breaches() -> Iterator[str]:
                 truth = stage.pages(bob)
-                yield from stage.compare("another node", truth)
+                yield from stage.compare("another node", [text for _, text, _ in truth])
+                yield from stage.check_amendments(truth)
                 for node in stage.siblings:
                     if sorted(stage.pages(Person.at(node, users[0].token))) != sorted(truth):
                         yield f"{node.name} shows other messages than another node"
                 for number, shown in enumerate(followed):
-                    yield from stage.compare(f"the follower {number}", list(shown.copy().items()))
+                    yield from stage.compare(f"the follower {number}", shown.copy().values())
                 if silent := set(alerted) - {text for _, text in stage.notified()}:
                     yield f"{len(silent)} messages have not notified, such as {min(silent)}"
 
@@ -364,8 +407,9 @@ def check(stage: Stage) -> Iterator[str]:
 
     if not until(MARKS, lambda: not any(map(unread, stage.siblings))):
         yield "a read mark has not followed"
-    moved = len(set(stage.sent) - {id for id, _ in stage.pages(bob)})
+    moved = len(set(stage.sent) - {it[0] for it in stage.pages(bob)})
     print(f"{len(stage.sent)} acknowledged messages, of which {moved} now have another id")
+    print(f"{len(stage.edited)} edits, {len(stage.liked)} reactions, {len(stage.purged)} retries after a purge")
     print(f"{len(alerted)} notifications in {len(notified)} requests; {len(stage.revoked)} revoked tokens")
     print(f"the slowest call, in ms: {dict(stage.slowest)}")
     yield from dict.fromkeys(stage.faults)

@@ -2,30 +2,72 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Endpoint } from "ledgerpost-web";
-import type { Page } from "playwright-core";
-import { composer, join, linkFor, savedUnsent, UNAVAILABLE, type Frame } from "./chat-page.ts";
+import type { Page, WebSocketRoute } from "playwright-core";
+import {
+  composer,
+  findsUnsent,
+  join,
+  linkFor,
+  savedUnsent,
+  UNAVAILABLE,
+  type Frame,
+} from "./chat-page.ts";
 import { eventually } from "./cluster.ts";
 import { beginReply, choose, say, shows, startNetwork, stored } from "./rooms-page.ts";
 
 const { pair } = await startNetwork();
 
-const hasStored = (page: Page, text: string) =>
-  eventually(async () => assert((await stored(page)).includes(text)));
+/** Between two tries. */
+const LONGEST_PAUSE_MS = 4000;
 
-/** Makes this tab's sends fail on their way to the node, while `isDown` is set. */
-async function outage(page: Page) {
-  const outage = { isDown: true };
-  await page.routeWebSocket(/v1\/chat/, (socket) => {
-    const server = socket.connectToServer();
-    socket.onMessage((text) => {
-      const { type, tag } = JSON.parse(String(text)) as Frame;
-      if (type === "send" && outage.isDown) socket.send(JSON.stringify({ tag, ...UNAVAILABLE }));
-      else server.send(text);
-    });
+const hasStored = (page: Page, text: string) =>
+  eventually(async () => assert((await stored(page)).includes(text), `no "${text}"`));
+
+/** Holds the node's frames until `after`. A send that it refuses goes on too, if it `isStored`. */
+function relay(
+  socket: WebSocketRoute,
+  refusesSends: () => boolean,
+  { isStored = false, after }: { isStored?: boolean; after?: Promise<void> },
+) {
+  const server = socket.connectToServer();
+  server.onMessage((text) => void Promise.resolve(after).then(() => socket.send(text)));
+  socket.onMessage((text) => {
+    const { type, tag } = JSON.parse(String(text)) as Frame;
+    const isRefused = type === "send" && refusesSends();
+    if (isRefused) socket.send(JSON.stringify({ tag, ...UNAVAILABLE }));
+    if (!isRefused || isStored) server.send(text);
   });
+}
+
+/** Makes this tab's sends fail while `isDown` is set: on their way to the node, or back from it. */
+async function outage(page: Page, { isStored = false } = {}) {
+  const outage = { isDown: true };
+  await page.routeWebSocket(/v1\/chat/, (socket) =>
+    relay(socket, () => outage.isDown, { isStored }),
+  );
   await reload(page);
   return outage;
+}
+
+/**
+ * Breaks this tab's connection for rooms. Its next hangs, with the calls that wait for it, until that is mended.
+ * Sends are refused in what is done `first`.
+ */
+async function cutLine(page: Page, first = async () => {}) {
+  const sockets: WebSocketRoute[] = [];
+  let [mended, mend]: [Promise<void> | undefined, () => void] = [undefined, () => {}];
+  await page.routeWebSocket(/v1\/chat/, (socket) => {
+    sockets.push(socket);
+    relay(socket, () => !mended, { after: mended });
+  });
+  await reload(page);
+  await first();
+  mended = new Promise((resolve) => (mend = resolve));
+  await Promise.all(sockets.splice(0).map((it) => it.close()));
+  await eventually(() => assert.notEqual(sockets.length, 0));
+  return { mend };
 }
 
 async function reload(page: Page) {
@@ -124,16 +166,47 @@ test("the next tab sends what a closed one left in a room", async (t) => {
   await shows(bob.page, ["1", "2", "3"]);
 });
 
-test("a message that may be stored is not retried under a new name, until its writer asks", async (t) => {
+test("a message that may be stored is retried under a new name, as the same message", async (t) => {
   const { ada, bob } = await pair(t, "public");
-  const network = await outage(ada.page);
+  const network = await outage(ada.page, { isStored: true });
   await say(ada.page, "once");
-  await ada.page.getByText("Retrying.").waitFor();
-  await ada.api.call("rename", { name: "Lovelace" });
-  await ada.page.getByText(/Unconfirmed.*name has changed/).waitFor();
-  network.isDown = false;
-  await ada.page.getByRole("button", { name: "Send again" }).click();
   await shows(bob.page, ["once"]);
+  await ada.api.call("rename", { name: "Lovelace" });
+  await ada.page.locator("nav").getByText("Lovelace").waitFor();
+  network.isDown = false;
+  await say(ada.page, "next");
+  await hasStored(bob.page, "next");
+  assert.deepEqual(await stored(bob.page), ["once", "next"]);
+});
+
+test("a message that two tabs send once their node is back is one message", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  const other = await secondTab(ada);
+  const lines = [await cutLine(ada.page), await cutLine(other)];
+  await say(ada.page, "one");
+  await findsUnsent(other, 1);
+  await say(other, "two");
+  // The tab that has taken it over cannot know where it has been, and counts a failover.
+  for (const line of lines.toReversed()) line.mend();
+  await hasStored(bob.page, "two");
+  await say(ada.page, "three");
+  await hasStored(bob.page, "three");
+  assert.deepEqual(await stored(bob.page), ["one", "two", "three"]);
+});
+
+test("a message that is discarded while it waits for its node is not sent", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  const line = await cutLine(ada.page, async () => {
+    await say(ada.page, "regretted");
+    await ada.page.getByText("Retrying.").waitFor();
+  });
+  // By then its next try waits for the connection.
+  await sleep(LONGEST_PAUSE_MS);
+  await ada.page.getByRole("button", { name: "Discard" }).click();
+  line.mend();
+  await say(ada.page, "next");
+  await hasStored(bob.page, "next");
+  assert.deepEqual(await stored(bob.page), ["next"]);
 });
 
 test("what an earlier release left unsent in the tab is sent", async (t) => {

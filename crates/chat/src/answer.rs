@@ -140,6 +140,9 @@ pub struct Message {
     /// Whom its author says that it speaks for.
     pub via: Option<String>,
     pub folded: Option<Fold>,
+    /// In updates: it is no news, and takes the place of another try of the same send, which had this id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<RecordId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -49,7 +49,7 @@ struct Reader {
 }
 
 impl Encoded {
-    fn new(part: &impl Serialize) -> Self {
+    pub fn new(part: &impl Serialize) -> Self {
         Self { json: to_raw_value(part).expect("an answer is JSON").into(), size: size(part) }
     }
 }

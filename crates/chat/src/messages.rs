@@ -10,7 +10,8 @@ use anyhow::Result;
 use base::{Map, Stamp};
 use chat_store::record_copy::{self, RecordCopy};
 use chat_store::timeline::{Kept, Room, Timeline};
-use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, Saved, Scope};
+use rooms::record::Content;
+use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, Saved, Scope, Try};
 
 use crate::channel_marks::ChannelMarks;
 use crate::host::{Driver, Host};
@@ -133,16 +134,22 @@ impl Messages {
         message: Message,
         is_in_order: bool,
     ) -> Result<Option<Placed>> {
-        let post = &message.post;
-        self.recall_deletion(driver, room, post.id, post.author, message.published)?;
-        let is_shown = driver.shows(room, message.origin, &post.byline());
-        let edited = post.body.content.amendment().filter(|it| it.emoji.is_none());
-        self.erase_if_retracted(
-            driver,
-            room,
-            edited.map_or(post.id, |it| it.message),
-            post.author,
-        )?;
+        let (post, it) = (&message.post, message.as_try());
+        self.recall_deletion(driver, room, &it, message.published)?;
+        self.erase_if_retracted(driver, room, &it)?;
+        if let Content::Edit { message: edited, .. } = post.body.content {
+            let send = self.timeline.tries(room, edited)?.first().map_or(edited, |it| it.send);
+            if [edited, send].iter().any(|id| driver.is_retracted(room, *id, post.author)) {
+                self.timeline.erase_soon(room, edited, post.author)?;
+            }
+        }
+        if self.timeline.has_other_try(room, &it)? {
+            return self
+                .timeline
+                .keep_try(room, message, |all| driver.shows(room, all))
+                .map(|()| None);
+        }
+        let is_shown = driver.shows(room, &[it]).is_some();
         let Room { end, has_history, .. } = self.timeline.room(room);
         let is_next = is_in_order
             && has_history
@@ -177,14 +184,17 @@ impl Messages {
 
     /// Judges those posts anew. Many leave the room busy.
     pub fn review(&mut self, driver: &mut Driver, room: RoomId, scope: Scope) -> Result<()> {
-        if let Scope::Message(id) = scope
-            && let Some((author, published)) = self.timeline.last_copy(room, id)?
-        {
-            self.recall_deletion(driver, room, id, author, published)?;
-            driver.on_kept(room, id, author, published);
-            self.erase_if_retracted(driver, room, id, author)?;
+        if let Scope::Message(id) = scope {
+            for it in self.timeline.tries(room, id)? {
+                let Some((author, published)) = self.timeline.last_copy(room, it.post.id)? else {
+                    continue;
+                };
+                self.recall_deletion(driver, room, &it, published)?;
+                it.ids().into_iter().for_each(|id| driver.on_kept(room, id, author, published));
+                self.erase_if_retracted(driver, room, &it)?;
+            }
         }
-        self.timeline.review(room, scope, |origin, it| driver.shows(room, origin, it))
+        self.timeline.review(room, scope, |all| driver.shows(room, all))
     }
 
     /// Does a small part of the room's review.
@@ -193,7 +203,7 @@ impl Messages {
             self.timeline.unreviewed.remove(&room);
             return Ok(());
         }
-        self.timeline.review_next(room, |origin, it| driver.shows(room, origin, it))
+        self.timeline.review_next(room, |all| driver.shows(room, all))
     }
 
     /// Tells the driver if the post's author has deleted it, by a record that a flood has put out of its memory.
@@ -201,26 +211,21 @@ impl Messages {
         &self,
         driver: &mut Driver,
         room: RoomId,
-        id: RecordId,
-        author: AccountId,
+        it: &Try,
         published: Stamp,
     ) -> Result<()> {
-        if self.timeline.is_retracted(room, id, author)? {
-            driver.on_retracted(room, id, author, published);
+        for id in it.ids() {
+            if self.timeline.is_retracted(room, id, it.post.author)? {
+                driver.on_retracted(room, id, it.post.author, published);
+            }
         }
         Ok(())
     }
 
     /// Only its author's deletion is final. A moderator's can be undone, so that text stays until it expires.
-    fn erase_if_retracted(
-        &mut self,
-        driver: &Driver,
-        room: RoomId,
-        id: RecordId,
-        by: AccountId,
-    ) -> Result<()> {
-        if driver.is_retracted(room, id, by) {
-            self.timeline.erase_soon(room, id, by)?;
+    fn erase_if_retracted(&mut self, driver: &Driver, room: RoomId, it: &Try) -> Result<()> {
+        if it.ids().iter().any(|id| driver.is_retracted(room, *id, it.post.author)) {
+            self.timeline.erase_soon(room, it.post.id, it.post.author)?;
         }
         Ok(())
     }
@@ -289,6 +294,6 @@ impl Messages {
     ) -> bool {
         *is_shown
             && (!self.timeline.unreviewed.contains(room)
-                || driver.shows(*room, message.origin, &message.post.byline()))
+                || driver.shows(*room, &[message.as_try()]).is_some())
     }
 }

@@ -78,9 +78,6 @@ impl Model {
         driver.await_accounts(true);
         let accounts = Accounts::open(host.clone(), registry, locals, &driver)?;
         let messages = Messages::open(timeline, copy, &driver, accounts.ids(), started)?;
-        if notes.has_siblings() {
-            watch_recent(&mut driver, &accounts, &messages.timeline, started)?;
-        }
         Ok(Self {
             uplink: Uplink::new(host.clone()),
             host,
@@ -134,25 +131,6 @@ impl Model {
         self.accounts.registry.0.commit()?;
         self.messages.commit()
     }
-}
-
-/// A twin of one of the last messages may yet come through a sibling.
-fn watch_recent(
-    driver: &mut Driver,
-    accounts: &Accounts,
-    timeline: &Timeline,
-    now: base::Stamp,
-) -> Result<()> {
-    let rooms =
-        accounts.ids().filter_map(|it| driver.account(it)).flat_map(|it| it.rooms.keys().copied());
-    for room in &BTreeSet::from_iter(rooms) - &timeline.damaged {
-        for (row, author) in timeline.published_since(room, now - rooms::WATCH)? {
-            if driver.account(author).is_some() {
-                driver.watch(room, &timeline.row(room, row)?.message);
-            }
-        }
-    }
-    Ok(())
 }
 
 /// Afterwards the driver and the timeline have set the same rooms aside.

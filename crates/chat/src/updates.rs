@@ -267,9 +267,21 @@ fn tell(
     let (room, post) = (kept.room, &kept.message.post);
     let amendment = post.body.content.amendment();
     if !kept.is_shown && amendment.is_none() {
-        let channel = view.channel_of(kept);
+        let (channel, lead) = (view.channel_of(kept), view.visible(room, post.id)?);
+        // A line cannot change its id, and has the text already.
+        if in_lines && lead.is_some() {
+            return Ok(0);
+        }
         updates.deleted.push(Deleted { room, id: post.id, channel, later_lines: Vec::new() });
-        return Ok(0);
+        // One with a later number comes among the messages by itself.
+        let Some(lead) = lead.filter(|it| it.number <= after || !is_news(view, it)) else {
+            return Ok(0);
+        };
+        if !view.timeline.has_given_way(room, post.id)? {
+            return Ok(0);
+        }
+        let message = answer::Message { replaces: Some(post.id), ..view.message(&lead)? };
+        return Ok(updates.messages.push_mut(Encoded::new(&message)).size);
     }
     let is_held_back = amendment.is_none() && !kept.is_placed();
     if is_held_back || (kept.is_shown && !is_news(view, kept)) {

@@ -7,6 +7,7 @@
 //! | module | job |
 //! |---|---|
 //! | [`record`], [`packet`] | what is signed, and what one publish carries |
+//! | [`tries`] | what makes the tries of a send one message |
 //! | `ids`, `places` | what names a record, and a place among a node's messages |
 //! | `address` | where a room is, and links to it |
 //! | `roster` | who holds which role, and which changes count |
@@ -39,12 +40,13 @@ pub mod record;
 mod room;
 mod roster;
 pub mod text;
+pub mod tries;
 
 pub use account::{Account, Joined, Level, MAX_POSITION, Mark, Stay};
 pub use address::{Address, Kind, Link};
 pub use driver::{
     Action, Blocked, Done, Driver, Entered, Extent, FRESH, Founding, Order, Output, Page, Request,
-    Rules, Saved, SendKey, Standing, Subject, Ticket, WATCH,
+    Rules, Saved, SendKey, Standing, Subject, Ticket,
 };
 pub use error::{Error, UNSAVED};
 pub use former_names::FormerNames;
@@ -54,6 +56,7 @@ pub use label::{ChannelId, Label};
 pub use network::Network;
 pub use places::{Number, Position};
 pub use room::{Member, Message, Room, Scope};
+pub use tries::Try;
 
 /// The most members of a private room.
 pub const MAX_MEMBERS: usize = 1000;

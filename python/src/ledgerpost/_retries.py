@@ -52,10 +52,11 @@ def retry(
     """`attempt` gets the node, and which try it is. A `key` holds in its `place`."""
     if key is not None:
         patience = min(patience, KEY_PATIENCE)
-    elapsed, pauses, in_doubt = _stopwatch(), backoff(), False
+    elapsed, pauses = _stopwatch(), backoff()
     last = route.last_try((place, key))
     if last and effect is Effect.IDEMPOTENT and time.time() - last.at > KEY_LIFE:
         last = None
+    in_doubt = last is not None and last.is_in_doubt
     while True:
         http = route.http
         failovers, first_run = (last.failovers + (last.url != http.url), last.first_run) if last else (0, None)
@@ -70,7 +71,7 @@ def retry(
         except LedgerpostError as error:
             if _leaves_doubt(error, effect):
                 run = error.run if isinstance(error, TemporaryError) else None
-                last, in_doubt = this._replace(first_run=first_run or run or this.first_run), True
+                last, in_doubt = this._replace(first_run=first_run or run or this.first_run, is_in_doubt=True), True
             if key is not None:
                 route.note_try((place, key), last)
             is_safe = not (in_doubt and effect is Effect.NOT_IDEMPOTENT)

@@ -29,6 +29,8 @@ class Try(NamedTuple):
     at: float
     #: The node's run, no later than at the first such try. `None` for that try, until it has failed.
     first_run: str | None
+    #: A call has failed since, and none has been acknowledged.
+    is_in_doubt: bool = False
 
 
 class Route:

@@ -34,13 +34,17 @@ def follow(route: Route, http: Http, first: Updates) -> Iterator[Updates]:
 def _drop_repeats(update: Updates, seen: Seen) -> None:
     """A node repeats messages once it has `rebuilt` its timeline, each as it is now.
 
-    One that was deleted and is shown again is news, and one with another text is an edit.
+    One that was deleted and is shown again is news, and one with another text is an edit. So is one that has
+    only taken the id of another try.
     """
     messages, edited = [], []
     for message in update.messages:
         seen.add(message.id, message.sent_at)
         given = seen.revise(message.id, _version(message))
-        if given is None:
+        if message.replaces:
+            update.deleted = [it for it in update.deleted if it.id != message.replaces]
+            edited.append(message)
+        elif given is None:
             messages.append(message)
         elif given != _version(message):
             edited.append(message)

@@ -188,6 +188,8 @@ class RoomMessage(Struct):
     via: str | None = None
     #: The rule of its community that it breaks. Show it collapsed.
     folded: str | None = None
+    #: Among the `edited`: the id that it had until now. Both name it.
+    replaces: str | None = None
 
 
 class Report(Struct):

@@ -56,7 +56,7 @@ export interface Unsent extends Place {
   typedAt: number;
   /** In a topic, from just before its first try. */
   stamp?: Stamp;
-  /** In a room, the account's name at a try that may have stored it. */
+  /** In a room, set once a try may have stored it. Tabs of earlier releases compare it with the account's name. */
   triedAs?: string;
   tried?: Tried;
   /** Why it is no longer tried. */

@@ -19,6 +19,8 @@ export interface CallOptions {
   tried?: Tried;
   /** Hears of each try with a `key`, just before it is sent. */
   onTry?: (tried: Tried) => void;
+  /** Stops a call that waits for a connection. One that has been sent may take effect all the same. */
+  signal?: AbortSignal;
 }
 
 interface Answer {
@@ -35,7 +37,8 @@ export class Failover {
   constructor(private pager: string) {}
 
   /** The request as it must go to `node`. */
-  adapt(request: Request, node: string, { tried, onTry }: CallOptions): Request {
+  adapt(request: Request, node: string, { tried, onTry, signal }: CallOptions): Request {
+    signal?.throwIfAborted();
     const { type, after, before, key, room } = request;
     if (PAGED.includes(type) && (after ?? before) != null && node !== this.pager) {
       const why = "a sibling has taken over, and has other positions; start again, or use `around`";
@@ -55,6 +58,8 @@ export class Failover {
     this.tries.set(name, { node, failovers });
     if (this.tries.size > KEYS_KEPT) this.tries.delete(this.tries.keys().next().value!);
     onTry?.({ node, failovers });
+    // That may have found that another tab has discarded it.
+    signal?.throwIfAborted();
     return failovers > 0 ? { ...request, failovers } : request;
   }
 

@@ -64,7 +64,7 @@ export async function uploadFile(
   let mayBeStored = false;
   const message = { room, name, pieces, preview, text, key, reply_to, channel, thread, via };
   const send = () =>
-    rooms.call("send_file", message).catch((error: unknown) => {
+    rooms.call("send_file", message, { signal }).catch((error: unknown) => {
       mayBeStored ||= error instanceof LedgerpostError && leavesDoubt(error);
       throw error;
     });

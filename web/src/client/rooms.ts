@@ -65,6 +65,8 @@ export interface RoomMessage {
   /** A name that the sender gave. Show it beside `name`, and never in its place. */
   via?: string | null;
   folded?: Fold | null;
+  /** In updates: it is no news, and had this id, which is among the `deleted`. Both name it. */
+  replaces?: string;
 }
 
 /** The start of a message. It has only its id if that message is not shown. */

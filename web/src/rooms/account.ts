@@ -325,6 +325,9 @@ export class Account {
       if (stays) [this.wanted, timeline.isAtEnd] = ["new", false];
     }
     timeline?.take(updates);
+    const thread = timeline?.place.thread;
+    const root = updates.messages.find(({ replaces }) => thread && replaces === thread);
+    if (root) this.open(root.room, { channel: root.channel, thread: root.id });
     if (updates.messages.length > 0 && updates.cursor <= this.ruledAt) timeline?.refold();
     this.earlier.forEach((it) => it.take(updates));
     this.drop((message) => updates.deleted.some(({ id }) => id === message.id));

@@ -12,8 +12,6 @@ import { keyOf, type Place } from "./place.ts";
 const TYPING_MS = 1000;
 /** An acknowledged message waits so long for updates to bring it, after all that stand above it. */
 const ECHO_MS = 1000;
-/** A retry under another name would be another message. */
-const RENAMED = new LedgerpostError("invalid", "your name has changed since");
 /** A browser that crashes loses its last writes, so what it left may have been tried through any sibling. */
 const ELSEWHERE = { node: "", failovers: 0 };
 
@@ -83,12 +81,12 @@ export class Outbox extends Sender {
       const wasTried = triedAs !== undefined;
       try {
         if (verdict) throw new LedgerpostError(verdict.code, verdict.message);
-        if (wasTried && triedAs !== name) throw RENAMED;
         this.update(outgoing, { triedAs: name });
         const onTry = (tried: Tried) => this.update(outgoing, { tried });
         const options = {
           tried: current.tried ?? (outgoing.isLeft ? ELSEWHERE : undefined),
           onTry,
+          signal: outgoing.stop.signal,
         };
         const fields = { room, text, key, reply_to, channel, thread };
         const message = await account.call("send", fields, options);

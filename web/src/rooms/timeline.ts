@@ -175,7 +175,11 @@ export class Timeline {
   }
 
   private apply({ messages, edited, reactions, deleted }: Updates): void {
-    messages.forEach((message) => this.arrive(message));
+    for (const message of messages) {
+      // The row and the quotes of the try that it replaces become its own.
+      if (message.replaces) this.rename(message.replaces, message.id);
+      this.arrive(message);
+    }
     for (const message of [...messages, ...edited]) {
       this.change(message.id, message);
       this.requote(message.id, message.name, message.file?.name ?? message.text);
@@ -199,6 +203,12 @@ export class Timeline {
   private change(id: string, change: Partial<RoomMessage>): void {
     const row = this.messages.findLast((row) => row.id === id);
     if (row) Object.assign(row, change, { revision: (row.revision ?? 0) + 1 });
+  }
+
+  private rename(old: string, id: string): void {
+    for (const quote of this.messages.flatMap((it) => [it.reply_to, it.thread]))
+      if (quote?.id === old) quote.id = id;
+    if (!this.messages.some((it) => it.id === id)) this.change(old, { id });
   }
 
   /** Brings the replies to a message up to date. */

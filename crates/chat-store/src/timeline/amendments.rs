@@ -25,7 +25,9 @@ impl Timeline {
     pub(super) fn note_lifetime(&mut self, room: RoomId, copy: &Message) -> Result<bool> {
         let mut found = None;
         let is_outliving = match copy.post.body.content.amendment() {
-            Some(it) => self.last_copy(room, it.message)?.is_some_and(|it| it.1 > copy.published),
+            Some(it) => self
+                .last_copy(room, self.lead(room, it.message)?)?
+                .is_some_and(|it| it.1 > copy.published),
             None => {
                 let sql = "SELECT published FROM posts INDEXED BY amendments WHERE room = ? AND target = ?";
                 self.rows(room).scan(sql, (self.room(room).key, copy.post.id.0.0), |row| {

@@ -47,6 +47,7 @@ impl Timeline {
             self.erasing.is_logged = true;
             for table in [
                 "copies",
+                "replaced",
                 "retractions",
                 "tries",
                 "owed",

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use base::{Instant, MessageId, NodeId, codec};
 use rooms::record::{Content, Post, Signed};
-use rooms::{AccountId, RecordId, RoomId};
+use rooms::tries::STEM;
+use rooms::{AccountId, RecordId, RoomId, Try};
 
 use super::{Kept, Timeline};
 
@@ -24,6 +25,8 @@ const PAUSE: Duration = Duration::from_secs(2);
 const TOMBSTONES: i64 = 1 << 53;
 /// Where a record has its author's signature.
 const SIGNATURE: std::ops::Range<usize> = 32..96;
+/// In SQL, that a row is not erased.
+pub(super) const IS_WHOLE: &str = "substr(record, 33, 32) != zeroblob(32)";
 
 pub(super) struct Progress {
     /// The table `erasures` may have rows.
@@ -71,15 +74,22 @@ impl Timeline {
         let (room, id, author) =
             (RoomId(MessageId(room)), RecordId(MessageId(id)), AccountId(NodeId(author)));
         let mut edits = Vec::new();
-        if is_retracted(room, id, author) {
+        let is_gone = |it: &Try| {
+            it.post.author == author && it.ids().iter().any(|id| is_retracted(room, *id, author))
+        };
+        let (gone, left): (Vec<_>, _) = self.tries(room, id)?.into_iter().partition(is_gone);
+        for it in &gone {
+            self.post(room, it.post.id)?.into_iter().try_for_each(|it| self.erase(it, &blank))?;
+        }
+        let has_ended =
+            if gone.is_empty() { is_retracted(room, id, author) } else { left.is_empty() };
+        if has_ended {
             let sql = format!(
                 "SELECT rowid FROM posts INDEXED BY amendments WHERE room = ? AND target = ?
                 AND emoji IS NULL AND author = ? AND rowid > ? ORDER BY rowid LIMIT {A_PART}"
             );
-            let values = (self.room(room).key, key.1, key.2, after);
+            let values = (self.room(room).key, self.lead(room, id)?.0.0, key.2, after);
             edits = self.rows(room).all(&sql, values, |row| Ok(row.get::<_, i64>(0)?))?;
-            let message = self.post(room, id)?.filter(|it| it.message.post.author == author);
-            message.into_iter().try_for_each(|it| self.erase(it, &blank))?;
             edits.iter().try_for_each(|row| self.erase(self.row(room, *row)?, &blank))?;
         }
         let this = "WHERE room = ? AND id = ? AND author = ?";
@@ -109,6 +119,8 @@ impl Timeline {
             Content::Reaction { .. } | Content::Unknown => return Ok(()),
         }
         post.body.label.via.iter_mut().for_each(|it| *it = "-".into());
+        // With that and the send, a guess at the text could be checked.
+        post.body.salt[..STEM].fill(0);
         let body = codec::encode(&post.body);
         let record = [&post.author.0.0[..], &checksum(post.id, &body), &body].concat();
         self.erasing.is_logged = true;
@@ -162,7 +174,7 @@ pub(super) fn with_id(post: Signed<Post>, id: RecordId) -> Option<Signed<Post>> 
     (post.id == id || is_erased(id, &post.bytes)).then_some(Signed { id, ..post })
 }
 
-fn is_erased(id: RecordId, record: &[u8]) -> bool {
+pub(super) fn is_erased(id: RecordId, record: &[u8]) -> bool {
     let (signature, body) = (&record[SIGNATURE], &record[SIGNATURE.end..]);
     signature[..32] == [0; 32] && signature == checksum(id, body)
 }

@@ -22,7 +22,8 @@ impl Timeline {
     /// much, the rest is left to [`review_next`](Self::review_next).
     pub fn expire(&mut self, id: RoomId, before: Stamp, except: &Ids) -> Result<()> {
         let Some(room) = self.rooms.get(&id) else { return Ok(()) };
-        let row = (room.key, integer(before.0) - 1, serde_json::to_string(except)?);
+        let leads = except.iter().map(|it| self.lead(id, *it)).collect::<Result<Ids>>()?;
+        let row = (room.key, integer(before.0) - 1, serde_json::to_string(&(except | &leads))?);
         self.database.write("INSERT INTO expiries VALUES (?, ?, ?)", row)?;
         if *self.expiring.entry(id).or_insert(START) == START {
             self.expire_next(id)?;
@@ -74,6 +75,9 @@ impl Timeline {
         self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
         self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
         self.database.write("DELETE FROM retractions WHERE room = ? AND until <= ?", range)?;
+        let replaced = "DELETE FROM replaced WHERE room = ?1
+            AND NOT EXISTS (SELECT 1 FROM posts WHERE room = ?1 AND id = replaced.id)";
+        self.database.write(replaced, [key])?;
         let owed = "DELETE FROM owed WHERE room = ?1
             AND NOT EXISTS (SELECT 1 FROM posts WHERE room = ?1 AND number = first)";
         self.database.write(owed, [key]).map(drop)

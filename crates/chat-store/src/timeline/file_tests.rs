@@ -9,7 +9,7 @@ use rooms::record::Content;
 use rusqlite::Connection;
 use tempfile::TempDir;
 
-use super::tests::{HOUR, ROOM, edit, find, finish_reviews, open, post};
+use super::tests::{HOUR, ROOM, edit, find, finish_reviews, open, post, shown_if};
 use super::*;
 use crate::failing_reads::with_failing_reads;
 
@@ -218,7 +218,7 @@ fn a_retracted_text_and_its_edits_leave_the_disk_and_any_other_hidden_one_can_co
         }
         assert!(has_text(&dir, "aardvark") && has_text(&dir, "marmalade"));
         for id in ids {
-            timeline.review(ROOM, rooms::Scope::Message(id), |_, _| false).unwrap();
+            timeline.review(ROOM, rooms::Scope::Message(id), |_| None).unwrap();
             timeline.erase_soon(ROOM, id, author).unwrap();
         }
         if is_upgrade {
@@ -232,7 +232,7 @@ fn a_retracted_text_and_its_edits_leave_the_disk_and_any_other_hidden_one_can_co
         );
         let erased = timeline.post(ROOM, ids[0]).unwrap().unwrap();
         assert_eq!((erased.message.post.id, timeline.text(&erased).unwrap().0), (ids[0], None));
-        timeline.review(ROOM, rooms::Scope::Message(ids[1]), |_, _| true).unwrap();
+        timeline.review(ROOM, rooms::Scope::Message(ids[1]), shown_if(|_| true)).unwrap();
         assert_eq!(find(&timeline, "zeppelin"), 1);
     }
 }

@@ -162,9 +162,16 @@ impl Timeline {
         self.threaded.contains(&self.room(room).key)
     }
 
-    pub(super) fn note_thread(&mut self, kept: &Kept) {
+    /// A message is shown, and belongs to the thread of whichever try [leads](Self::lead) its first.
+    pub(super) fn note_thread(&mut self, kept: &Kept) -> Result<()> {
+        let Some(first) = kept.message.post.body.label.thread else { return Ok(()) };
         let key = self.room(kept.room).key;
-        self.threaded.extend(kept.message.post.body.label.thread.map(|_| key));
+        self.threaded.insert(key);
+        if self.merged.contains(&key) {
+            let values = (self.lead(kept.room, first)?.0.0, kept.row);
+            self.database.write("UPDATE posts SET thread = ? WHERE rowid = ?", values)?;
+        }
+        Ok(())
     }
 
     /// The time of its author's last shown message before this one, among so many of their posts on either side.

@@ -39,7 +39,7 @@ impl Timeline {
         let (key, at) = (self.room(room).key, integer(position));
         let sql = "SELECT position, id FROM posts INDEXED BY in_order
             WHERE room = ? AND position <= ? AND shown = 1 AND target IS NULL ORDER BY position DESC LIMIT ?";
-        let read = self.rows(room).all(sql, (key, at, NAMED as i64 + 1), tagged)?;
+        let read = self.rows(room).all(sql, (key, at, NAMED as i64 + 1), placed)?;
         // No message stands before its time, so those that are not named were all sent before this.
         let named = read.get(NAMED).map_or(0, |(position, _)| position.0 + 1);
         // Positions stay ahead after fast clocks, and the digests must reach what is sent from now on.
@@ -49,7 +49,7 @@ impl Timeline {
         let late =
             self.rows(room).one(sql, (key, at, reader.0.0), |row| unsigned(row, 0))?.flatten();
         let since = Stamp(late.map_or(named, |late| late.min(named)));
-        let last = read.iter().take(NAMED).map(|(_, tag)| *tag).collect();
+        let last = read.iter().take(NAMED).map(|(_, id)| Mark::tag(*id)).collect();
         let mut digests: Vec<_> =
             spans(since).map(|it| self.cached_digest(room, since, it)).collect::<Result<_>>()?;
         digests.extend(pack(&self.trail(room, since, NAMED)?));
@@ -75,8 +75,15 @@ impl Timeline {
             WHERE room = ?1 AND position >= ?2 AND sent_at >= ?2 AND author != ?3
                 AND shown = 1 AND target IS NULL ORDER BY position LIMIT ?4";
         let values = (self.room(room).key, integer(mark.since.0), reader.0.0, NAMED as i64 + 1);
-        let mut all = self.rows(room).all(sql, values, tagged)?.into_iter();
-        let mut unread = Vec::from_iter(all.find(|it| !mark.last.contains(&it.1)).map(|it| it.0));
+        let mut unread = Vec::new();
+        for (position, id) in self.rows(room).all(sql, values, placed)? {
+            // The other timeline may have had it under another try's id.
+            let mut ids = self.aliases(room, id)?.into_iter().chain([id]);
+            if !ids.any(|it| mark.last.contains(&Mark::tag(it))) {
+                unread.push(position);
+                break;
+            }
+        }
         let doubtful = if self.has_only_lost(room, mark)? { 1 } else { usize::MAX };
         for (span, digest) in spans(mark.since).zip(&mark.digests).take(doubtful) {
             unread.extend(self.first_new(room, mark.since, &span, *digest, reader)?);
@@ -197,6 +204,6 @@ fn pack(trail: &[u16]) -> impl Iterator<Item = (u32, u32)> {
         .map(move |it| (word(it, 0) | word(it, 1) << 16, word(it, 2) | word(it, 3) << 16))
 }
 
-fn tagged(row: &Row) -> Result<(Position, [u8; 4])> {
-    Ok((Position(number(row, 0)?), Mark::tag(RecordId(MessageId(row.get(1)?)))))
+fn placed(row: &Row) -> Result<(Position, RecordId)> {
+    Ok((Position(number(row, 0)?), RecordId(MessageId(row.get(1)?))))
 }

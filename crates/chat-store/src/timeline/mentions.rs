@@ -99,7 +99,7 @@ mod tests {
         let other = RoomId(MessageId([2; 16]));
         timeline.keep(other, post(1, HOUR, Content::Text("@ada".into())), true, true).unwrap();
         timeline.keep(ROOM, edit(1, all[1].post.id, 1, "@eve"), true, true).unwrap();
-        timeline.review(ROOM, Scope::Message(all[2].post.id), |_, _| false).unwrap();
+        timeline.review(ROOM, Scope::Message(all[2].post.id), |_| None).unwrap();
         let found = |timeline: &Timeline| {
             let aliases = ["ada", "bob"].map(|it| (Mention::Name(it.into()), ALWAYS));
             let (query, mut ids) = (Query::mentioning(aliases.into()), Vec::new());

@@ -26,6 +26,7 @@ mod recent;
 mod retractions;
 mod reviews;
 mod rows;
+mod sends;
 mod writing;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -69,7 +70,7 @@ const SCHEMA: &str = "
         sent_at INTEGER NOT NULL, published INTEGER NOT NULL, shown INTEGER NOT NULL,
         number INTEGER, position INTEGER, late INTEGER NOT NULL DEFAULT 0,
         target BLOB, emoji TEXT, version INTEGER, stands INTEGER NOT NULL DEFAULT 0,
-        record BLOB NOT NULL, channel INTEGER, thread BLOB
+        record BLOB NOT NULL, channel INTEGER, thread BLOB, send BLOB
     );
     CREATE UNIQUE INDEX IF NOT EXISTS by_id ON posts (room, id);
     CREATE UNIQUE INDEX IF NOT EXISTS by_position ON posts (position);
@@ -111,6 +112,9 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS retractions (
         room INTEGER, id BLOB, author BLOB, until INTEGER NOT NULL, PRIMARY KEY (room, id, author)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS replaced (
+        room INTEGER, id BLOB, lead BLOB NOT NULL, was_shown INTEGER NOT NULL, PRIMARY KEY (room, id)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS imports (account BLOB PRIMARY KEY, at INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS owed (
@@ -202,6 +206,8 @@ pub struct Timeline {
     pub unindexed: BTreeSet<RoomId>,
     /// The keys of those that may have threads.
     threaded: BTreeSet<i64>,
+    /// Those of the rooms that may have a message with several [tries](sends).
+    merged: BTreeSet<i64>,
     indexing: index::Progress,
     erasing: erasing::Progress,
     /// The keys of rooms that were [forgotten](Self::forget), and still have rows.
@@ -268,6 +274,7 @@ impl Timeline {
         }
         let threaded = labels::prepare(&database)?;
         mentions::prepare(&database)?;
+        let merged = sends::prepare(&database)?;
         take_back_wild_positions(&database)?;
         // A file that has runs and no such row began its numbers at the time.
         let sql = "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), ?
@@ -316,6 +323,7 @@ impl Timeline {
             born: Number(born),
             has_nameless_room,
             threaded,
+            merged,
             seed,
             ..Self::over(database, clock)
         };
@@ -361,6 +369,7 @@ impl Timeline {
             outliving: BTreeSet::new(),
             unindexed: BTreeSet::new(),
             threaded: BTreeSet::new(),
+            merged: BTreeSet::new(),
             indexing: index::Progress::default(),
             erasing: erasing::Progress::new(),
             forgotten: BTreeSet::new(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
 use rooms::record::{Byline, Ids};
-use rooms::{AccountId, Number, Position, RecordId, RoomId, Scope};
+use rooms::{AccountId, Number, Position, RecordId, RoomId, Scope, Try};
 use rusqlite::{Params, Row};
 
 use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number, unsigned};
@@ -20,9 +20,10 @@ const A_PART: usize = 128;
 /// A post without its content.
 pub struct Listed {
     pub(super) row: i64,
-    pub origin: NodeId,
-    pub post: Byline,
+    pub post: Try,
     pub is_shown: bool,
+    /// The room has another try of its send.
+    pub(super) has_others: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,9 +47,14 @@ impl Timeline {
         self.find(room, "WHERE room = ? AND id = ?", (self.room(room).key, id.0.0))
     }
 
-    /// Only one that pages have.
+    /// The same, but for any try of a message its [lead](Self::lead).
+    pub fn leading(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        self.post(room, self.lead(room, id)?)
+    }
+
+    /// The same, if pages have that.
     pub fn message(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
-        Ok(self.post(room, id)?.filter(|it| it.is_shown && it.is_placed()))
+        Ok(self.leading(room, id)?.filter(|it| it.is_shown && it.is_placed()))
     }
 
     /// Two of the ids that begin with these hex digits, if so many do.
@@ -144,14 +150,6 @@ impl Timeline {
         self.rows(room).all(sql, range, |row| Ok((Number(number(row, 0)?), row.get(1)?)))
     }
 
-    /// The [rows](Self::row) and the authors of the shown messages that were published at that time or later.
-    pub fn published_since(&self, room: RoomId, time: Stamp) -> Result<Vec<(i64, AccountId)>> {
-        let sql = "SELECT rowid, author FROM posts INDEXED BY by_publish WHERE room = ? AND published >= ?
-            AND target IS NULL AND (position IS NOT NULL OR shown = 0) AND shown = 1";
-        let values = (self.room(room).key, integer(time.0));
-        self.rows(room).all(sql, values, |row| Ok((row.get(0)?, AccountId(NodeId(row.get(1)?)))))
-    }
-
     /// The least number of the messages that were published at that time or later.
     pub fn first_number_since(&self, room: RoomId, time: Stamp) -> Result<Option<Number>> {
         let sql =
@@ -234,7 +232,7 @@ impl Timeline {
             "INDEXED BY {index}
             WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND {choice}"
         );
-        let key = (self.room(room).key, message.0.0, author.0.0, emoji);
+        let key = (self.room(room).key, self.lead(room, message)?.0.0, author.0.0, emoji);
         self.find(room, &clauses, key)
     }
 
@@ -257,7 +255,7 @@ impl Timeline {
         );
         let key = (
             self.room(of.room).key,
-            of.message.post.id.0.0,
+            self.lead(of.room, of.message.post.id)?.0.0,
             of.message.post.author.0.0,
             integer(skipped),
         );
@@ -296,6 +294,7 @@ impl Timeline {
         if self.is_plain(room, message) {
             return Ok(Reactions::default());
         }
+        let message = self.lead(room, message)?;
         let sql = "SELECT emoji, author, rowid FROM posts INDEXED BY standing
             WHERE room = ? AND target = ? AND emoji IS NOT NULL AND stands = 1 ORDER BY emoji";
         self.recent.reactions(room, message, || {
@@ -329,37 +328,53 @@ impl Timeline {
         scope: Scope,
         after: i64,
     ) -> Result<(Vec<Listed>, Option<i64>)> {
-        let (column, value): (_, &[u8]) = match &scope {
+        let key = self.room(room).key;
+        let send;
+        let (column, value, rest): (_, &[u8], _) = match &scope {
             Scope::All => unreachable!("a whole room is taken node by node"),
-            Scope::Author(author) => ("author", &author.0.0),
-            Scope::Node(node) => ("origin", &node.0),
-            Scope::Message(id) => ("id", &id.0.0),
+            Scope::Author(author) => ("author", &author.0.0, ""),
+            Scope::Node(node) => ("origin", &node.0, ""),
+            Scope::Message(id) => {
+                let sql = "SELECT send FROM posts INDEXED BY by_id WHERE room = ? AND id = ?";
+                send = self
+                    .rows(room)
+                    .one(sql, (key, id.0.0), |row| Ok(row.get::<_, Option<[u8; 16]>>(0)?))?;
+                match &send {
+                    Some(None) => ("id", &id.0.0, ""),
+                    Some(Some(send)) => ("send", send, "AND target IS NULL"),
+                    None => ("send", &id.0.0, "AND target IS NULL"),
+                }
+            }
         };
         let sql = format!(
             "SELECT rowid FROM posts INDEXED BY by_{column}
-            WHERE room = ? AND {column} = ? AND rowid > ? ORDER BY rowid LIMIT {A_PART}"
+            WHERE room = ? AND {column} = ? {rest} AND rowid > ? ORDER BY rowid LIMIT {A_PART}"
         );
-        let values = (self.room(room).key, value, after);
+        let values = (key, value, after);
         let rows: Vec<i64> = self.rows(room).all(&sql, values, |row| Ok(row.get(0)?))?;
         let posts = rows.iter().map(|row| self.listed(room, *row)).collect::<Result<_>>()?;
         Ok((posts, rows.get(A_PART - 1).copied()))
     }
 
     fn listed(&self, room: RoomId, row: i64) -> Result<Listed> {
-        let sql =
-            "SELECT id, author, origin, shown FROM posts WHERE rowid = ? AND length(record) > ?";
-        let long = self.rows(room).one(sql, (row, START as i64), |it| Ok(it.try_into()?))?;
-        if let Some((id, author, origin, is_shown)) = long {
+        let sql = "SELECT id, author, origin, shown, length(record) > ?2, ifnull(send, id),
+                EXISTS (SELECT 1 FROM posts other INDEXED BY by_send
+                    WHERE room = it.room AND send = it.send AND target IS NULL AND other.rowid != ?1)
+            FROM posts it WHERE rowid = ?1";
+        let found = self.rows(room).one(sql, (row, START as i64), |it| Ok(it.try_into()?))?;
+        let (id, author, origin, is_shown, is_long, send, has_others): (_, _, _, _, bool, _, _) =
+            found.context(Damaged(room))?;
+        let mut post = None;
+        if is_long {
             let mut start = [0; START];
             self.database.read_start("posts", "record", row, &mut start)?;
-            if let Some(post) = Byline::trust(RecordId(base::MessageId(id)), &start)
-                && post.author == AccountId(NodeId(author))
-            {
-                return Ok(Listed { row, origin: NodeId(origin), post, is_shown });
-            }
+            post = Byline::trust(RecordId(base::MessageId(id)), &start)
+                .filter(|it| it.author == AccountId(NodeId(author)));
         }
-        let Kept { message, is_shown, .. } = self.row(room, row)?;
-        Ok(Listed { row, origin: message.origin, post: message.post.byline(), is_shown })
+        let post =
+            post.map_or_else(|| self.row(room, row).map(|it| it.message.post.byline()), Ok)?;
+        let post = Try { origin: NodeId(origin), send: RecordId(base::MessageId(send)), post };
+        Ok(Listed { row, post, is_shown, has_others })
     }
 }
 

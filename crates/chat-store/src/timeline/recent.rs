@@ -229,7 +229,7 @@ mod tests {
     use rooms::record::Content;
     use rooms::{Message, Scope};
 
-    use super::super::tests::{HOUR, ROOM, edit, open, post};
+    use super::super::tests::{HOUR, ROOM, edit, open, post, shown_if};
     use super::super::{ALWAYS, FILE, Query};
     use super::*;
 
@@ -311,7 +311,7 @@ mod tests {
                     7 | 8 => {
                         let shows = rng.bool();
                         timeline
-                            .review(ROOM, Scope::Message(id), |_, _| shows)
+                            .review(ROOM, Scope::Message(id), shown_if(|_| shows))
                             .map(|()| None)
                             .unwrap()
                     }

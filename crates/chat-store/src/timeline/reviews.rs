@@ -2,8 +2,7 @@
 
 use anyhow::Result;
 use base::{NodeId, codec};
-use rooms::record::Byline;
-use rooms::{RoomId, Scope};
+use rooms::{RecordId, RoomId, Scope, Try};
 
 use super::reading::Listed;
 use super::{Kept, Timeline};
@@ -13,12 +12,12 @@ const AT_ONCE: usize = 256;
 const MAX_REVIEWS: usize = 256;
 
 impl Timeline {
-    /// Asks `shows` again of each post in `scope`, unless the room is left [`unreviewed`](Self::unreviewed).
+    /// Asks `shows` again of the tries of each post in `scope`, unless the room is left [`unreviewed`](Self::unreviewed).
     pub fn review(
         &mut self,
         room: RoomId,
         scope: Scope,
-        shows: impl Fn(NodeId, &Byline) -> bool,
+        shows: impl Fn(&[Try]) -> Option<RecordId>,
     ) -> Result<()> {
         let scopes = if scope == Scope::All { self.origins(room)? } else { vec![scope] };
         for scope in scopes {
@@ -34,7 +33,7 @@ impl Timeline {
     pub fn review_next(
         &mut self,
         room: RoomId,
-        shows: impl Fn(NodeId, &Byline) -> bool,
+        shows: impl Fn(&[Try]) -> Option<RecordId>,
     ) -> Result<()> {
         if self.expiring.contains_key(&room) {
             return self.expire_next(room);
@@ -66,23 +65,19 @@ impl Timeline {
         room: RoomId,
         scope: Scope,
         after: i64,
-        shows: &impl Fn(NodeId, &Byline) -> bool,
+        shows: &impl Fn(&[Try]) -> Option<RecordId>,
     ) -> Result<Option<i64>> {
         let (posts, rest) = self.list(room, scope, after)?;
         *self.reviewed.entry(room).or_default() += posts.len();
         let before = self.number();
-        for Listed { row, .. } in
-            posts.iter().filter(|it| shows(it.origin, &it.post) != it.is_shown)
-        {
-            self.rewrite(room);
-            self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
-            let kept = self.row(room, *row)?;
-            self.forget_digests(room, kept.message.published..=kept.message.published);
-            self.note_lifetime(room, &kept.message)?;
-            // A lost copy of the file may have told of a message that here had yet to be placed.
-            let is_gone = !kept.is_shown && kept.message.post.body.content.amendment().is_none();
-            if self.show(&kept)? || is_gone {
-                self.tell(&kept)?;
+        let mut settled = None;
+        for Listed { row, post, is_shown, has_others } in &posts {
+            if *has_others {
+                if settled.replace(post.send) != Some(post.send) {
+                    self.settle(room, post.send, shows)?;
+                }
+            } else if shows(std::slice::from_ref(post)).is_some() != *is_shown {
+                self.flip(room, *row)?;
             }
         }
         if self.number() > before {
@@ -91,6 +86,21 @@ impl Timeline {
             self.reviews.push_front(last_part.map_or(before + 1, |it| *it.start())..=self.number());
         }
         Ok(rest)
+    }
+
+    /// Hides a shown post, or shows a hidden one.
+    pub(super) fn flip(&mut self, room: RoomId, row: i64) -> Result<()> {
+        self.rewrite(room);
+        self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
+        let kept = self.row(room, row)?;
+        self.forget_digests(room, kept.message.published..=kept.message.published);
+        self.note_lifetime(room, &kept.message)?;
+        // A lost copy of the file may have told of a message that here had yet to be placed.
+        let is_gone = !kept.is_shown && kept.message.post.body.content.amendment().is_none();
+        if self.show(&kept)? || is_gone {
+            self.tell(&kept)?;
+        }
+        Ok(())
     }
 
     /// Whether a post has its number from one of the last reviews, and not from its coming.

@@ -37,6 +37,13 @@ pub(super) fn edit(author: u8, message: RecordId, version: u64, text: &str) -> M
     post(author, Duration::ZERO, Content::Edit { message, version, text: text.into() })
 }
 
+/// Shows the last try that `stands`.
+pub(super) fn shown_if(
+    stands: impl Fn(RecordId) -> bool,
+) -> impl Fn(&[rooms::Try]) -> Option<RecordId> {
+    move |tries| tries.iter().map(|it| it.post.id).rfind(|it| stands(*it))
+}
+
 pub(super) fn find(timeline: &Timeline, words: &str) -> usize {
     let mut count = 0;
     let counts = |_, _| {
@@ -83,7 +90,7 @@ fn in_any_order_only_the_authors_latest_shown_edit_and_only_emoji_count() {
             timeline.keep(ROOM, message.clone(), true, true).unwrap();
             timeline.place(ROOM).unwrap();
         }
-        timeline.review(ROOM, Scope::All, |_, it| it.id != voided.post.id).unwrap();
+        timeline.review(ROOM, Scope::All, shown_if(|it| it != voided.post.id)).unwrap();
         let kept = timeline.message(ROOM, id).unwrap().unwrap();
         assert_eq!(timeline.text(&kept).unwrap(), (Some("third".into()), true), "seed {seed}");
         let found = ["first", "second", "third", "voided", "forged"].map(|it| find(&timeline, it));
@@ -480,7 +487,7 @@ fn a_flood_of_long_messages_is_indexed_later_as_it_then_stands_even_after_a_rest
     let (mut timeline, dir) = open();
     let ids = [(); 5].map(|()| say(&mut timeline, "@Ada seed".to_owned() + &" ".repeat(50_000)));
     timeline.keep(ROOM, edit(1, ids[3], 1, "bean"), true, true).unwrap();
-    timeline.review(ROOM, Scope::All, |_, it| it.id != ids[4]).unwrap();
+    timeline.review(ROOM, Scope::All, shown_if(|it| it != ids[4])).unwrap();
     assert_eq!([find(&timeline, "seed"), find(&timeline, "bean")], [1, 1]);
     let (ada, mut mentions) = (rooms::text::Mention::Name("ada".into()), BTreeSet::new());
     let query = Query::mentioning([(ada, ALWAYS)].into());
@@ -504,11 +511,11 @@ fn a_list_reads_only_the_start_of_a_long_message() {
         let (key, body) = (Identity::from_seed([1; 32]), Post { after, ..message.post.body });
         message.post = Signed::sign(&key, &(ROOM, message.origin), body);
         timeline.keep(ROOM, message.clone(), true, true).unwrap();
-        message.post.byline()
+        message.as_try()
     });
     let sql = "UPDATE posts SET record = substr(record, 1, 9000) WHERE id = ?";
-    timeline.database.write(sql, [posts[0].id.0.0]).unwrap();
-    let (listed, _) = timeline.list(ROOM, Scope::Author(posts[0].author), 0).unwrap();
+    timeline.database.write(sql, [posts[0].post.id.0.0]).unwrap();
+    let (listed, _) = timeline.list(ROOM, Scope::Author(posts[0].post.author), 0).unwrap();
     assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.post)), posts);
 }
 
@@ -516,7 +523,7 @@ fn a_list_reads_only_the_start_of_a_long_message() {
 fn a_long_review_is_done_in_parts_and_a_restart_loses_none() {
     let (mut timeline, dir) = open();
     let ids = Vec::from_iter((0..1000).map(|_| say(&mut timeline, "spam".into())));
-    let shows = |_, it: &rooms::record::Byline| it.id == ids[500];
+    let shows = &shown_if(|it| it == ids[500]);
     timeline.review(ROOM, Scope::All, shows).unwrap();
     timeline.review_next(ROOM, shows).unwrap();
     assert!((500..1000).contains(&find(&timeline, "spam")));
@@ -610,7 +617,7 @@ fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
 
 pub(super) fn finish_reviews(timeline: &mut Timeline) {
     while timeline.unreviewed.contains(&ROOM) {
-        timeline.review_next(ROOM, |_, _| true).unwrap();
+        timeline.review_next(ROOM, shown_if(|_| true)).unwrap();
     }
 }
 
@@ -627,7 +634,7 @@ fn a_large_expiry_is_done_in_parts() {
     timeline.expire(ROOM, NOW, &[deleted[7].post.id].into()).unwrap();
     assert!(count(&timeline, "1") > 1500, "all went in one turn");
     // Their deletions have expired with them.
-    timeline.review(ROOM, Scope::All, |_, _| true).unwrap();
+    timeline.review(ROOM, Scope::All, shown_if(|_| true)).unwrap();
     timeline.commit().unwrap();
     drop(timeline);
 
@@ -635,7 +642,7 @@ fn a_large_expiry_is_done_in_parts() {
     while count(&timeline, "1") > 1 {
         assert!(timeline.unreviewed.contains(&ROOM) && count(&timeline, "shown") == 0);
         let before = count(&timeline, "1");
-        timeline.review_next(ROOM, |_, _| true).unwrap();
+        timeline.review_next(ROOM, shown_if(|_| true)).unwrap();
         assert!((1..500).contains(&(before - count(&timeline, "1"))));
     }
     finish_reviews(&mut timeline);

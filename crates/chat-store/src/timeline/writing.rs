@@ -70,12 +70,12 @@ impl Timeline {
         let (mut kept, floor) = (Kept::new(id, message, true), self.floor(id));
         self.put_at_end(&mut kept, floor)?;
         let is_amended = self.insert(&mut kept)?;
-        self.note_thread(&kept);
+        self.note_thread(&kept)?;
         self.index_at_end(before, kept, is_amended)
     }
 
     /// Returns whether the room has had the post before.
-    fn note_copy(&mut self, id: RoomId, copy: &Message) -> Result<bool> {
+    pub(super) fn note_copy(&mut self, id: RoomId, copy: &Message) -> Result<bool> {
         let Message { post, sent_at, published, .. } = copy;
         let (key, known) = ((self.room(id).key, post.id.0.0), self.post(id, post.id)?);
         let other = known.as_ref().map_or(*published, |it| it.message.published);
@@ -98,32 +98,52 @@ impl Timeline {
         self.rewrite(id);
         let sql = "UPDATE posts SET sent_at = min(sent_at, ?2), published = min(published, ?3)
             WHERE rowid = ?1 AND (sent_at > ?2 OR published > ?3)";
-        self.database
-            .write(sql, (known.row, integer(sent_at.0), integer(published.0)))
-            .map(|_| true)
+        self.database.write(sql, (known.row, integer(sent_at.0), integer(published.0)))?;
+        if *sent_at < known.message.sent_at {
+            self.move_in_history(id, known.row)?;
+        }
+        Ok(true)
+    }
+
+    /// A post has turned out to be earlier than the copy that placed it. If it stayed, the history that follows it
+    /// would be placed above it, and so above what was sent later.
+    pub(super) fn move_in_history(&mut self, id: RoomId, row: i64) -> Result<()> {
+        let mut kept = self.row(id, row)?;
+        let Some(old) = kept.position.filter(|_| !self.room(id).has_history) else { return Ok(()) };
+        self.index(&Kept { is_shown: false, ..kept.clone() })?;
+        self.database.write("UPDATE posts SET position = NULL WHERE rowid = ?", [row])?;
+        let new = *kept.position.insert(self.place_in_history(id, kept.message.sent_at)?);
+        // A number from before the file follows from the position.
+        let sql =
+            "UPDATE posts SET position = ?1, number = iif(number < ?2, number + ?1 - ?3, number)
+            WHERE rowid = ?4";
+        self.database.write(sql, (integer(new), integer(self.born), integer(old), row))?;
+        if kept.is_placed() { self.show(&kept).map(drop) } else { Ok(()) }
     }
 
     /// Gives a new post its row. Returns whether an edit or a reaction has come before it.
-    fn insert(&mut self, kept: &mut Kept) -> Result<bool> {
+    pub(super) fn insert(&mut self, kept: &mut Kept) -> Result<bool> {
         let Message { post, origin, sent_at, published } = &kept.message;
         let amendment = post.body.content.amendment();
+        let target = amendment.map(|it| self.lead(kept.room, it.message)).transpose()?;
         let (channel, thread) = super::labels::columns(&post.body.label);
         kept.row = self.database.insert(
             "INSERT INTO posts
                 (room, id, author, origin, sent_at, shown, position, target, emoji, version, record, published,
-                    channel, thread, number, late)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            (
+                    channel, thread, number, late, send)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            rusqlite::params![
                 self.room(kept.room).key, post.id.0.0, post.author.0.0, origin.0, integer(sent_at.0), kept.is_shown,
                 kept.position.map(integer),
-                amendment.map(|it| it.message.0.0),
+                target.map(|it| it.0.0),
                 amendment.and_then(|it| it.emoji),
                 amendment.map(|it| integer(it.version)),
                 &post.bytes[..], integer(published.0), channel, thread,
                 (kept.number > Number::ZERO).then(|| integer(kept.number)), kept.is_late,
-            ),
+                target.is_none().then(|| post.send().0.0),
+            ],
         )?;
-        amendment.into_iter().for_each(|it| self.note_amended(kept.room, it.message));
+        target.into_iter().for_each(|it| self.note_amended(kept.room, it));
         self.note_lifetime(kept.room, &kept.message)
     }
 
@@ -207,7 +227,9 @@ impl Timeline {
                 AND own.room = ?1 AND own.position IS NULL AND own.shown = 1 AND own.target IS NULL
                 AND own.author = last.author AND own.sent_at <= last.sent_at ORDER BY own.sent_at, own.id";
         let rows =
-            self.database.all(sql, (self.room(id).key, message.0.0), |row| Ok(row.get(0)?))?;
+            self.database.all(sql, (self.room(id).key, self.lead(id, message)?.0.0), |row| {
+                Ok(row.get(0)?)
+            })?;
         self.append(id, &rows)
     }
 
@@ -268,7 +290,7 @@ impl Timeline {
         if let Some(amendment) = post.body.content.amendment() {
             return self.amend(kept.room, post.author, amendment);
         }
-        self.note_thread(kept);
+        self.note_thread(kept)?;
         if kept.position.is_none() {
             self.unplaced.insert(kept.room);
             return Ok(false);
@@ -278,7 +300,12 @@ impl Timeline {
     }
 
     /// Finds which of an author's edits, or reactions with one emoji, stands. Returns whether that is new.
-    fn amend(&mut self, room: RoomId, author: AccountId, about: Amendment) -> Result<bool> {
+    pub(super) fn amend(
+        &mut self,
+        room: RoomId,
+        author: AccountId,
+        about: Amendment,
+    ) -> Result<bool> {
         let before = self.standing(room, about.message, author, about.emoji)?.map(|it| it.row);
         let holds = |it: &Kept| match &it.message.post.body.content {
             Content::Reaction { emoji, is_on, .. } => *is_on && text::emoji(emoji) == Some(emoji),
@@ -289,7 +316,7 @@ impl Timeline {
         if before == after {
             return Ok(false);
         }
-        self.recent.forget_reactions(room, about.message);
+        self.recent.forget_reactions(room, self.lead(room, about.message)?);
         for (row, stands) in [(before, false), (after, true)] {
             self.database.write("UPDATE posts SET stands = ? WHERE rowid = ?", (stands, row))?;
         }
@@ -307,7 +334,8 @@ impl Timeline {
         let (room, mut lowest) = (self.room(id), Position::ZERO);
         if room.end >= Position::at(sent_at) {
             let sql = "SELECT position FROM posts INDEXED BY by_time
-                WHERE room = ? AND sent_at <= ? ORDER BY sent_at DESC, rowid DESC LIMIT 1";
+                WHERE room = ? AND sent_at <= ? AND position IS NOT NULL
+                ORDER BY sent_at DESC, rowid DESC LIMIT 1";
             let before =
                 self.rows(id).one(sql, (room.key, integer(sent_at.0)), |it| unsigned(it, 0))?;
             lowest = before.flatten().map_or(lowest, |it| Position(it + 1));

@@ -142,7 +142,7 @@ fn is_plain(outputs: &[Output<Refusal>]) -> bool {
             let place = (*room, it.sent_at, it.post.id);
             last.replace(place) <= Some(place)
         }
-        Output::Publish { .. } | Output::Read { .. } | Output::Save(_) => true,
+        Output::Publish { .. } | Output::Read { .. } | Output::Save(_) | Output::List(..) => true,
         Output::Answer(_, done) => matches!(done, Ok(Done::Sent(_))),
         _ => false,
     })

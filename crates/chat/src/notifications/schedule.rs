@@ -261,7 +261,7 @@ impl Notifier {
                 }
                 None => return self.pass(model, id, progress),
             };
-        let turn = self.active(id).turn(model, id, notification.data.id);
+        let turn = self.active(id).turn(model, id, &notification.data)?;
         if turn == Turn::Over {
             return self.pass(model, id, progress);
         }

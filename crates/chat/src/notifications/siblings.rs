@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use base::MessageId;
 use client::Id;
-use client::notifications::SubscriptionId;
-use rooms::{Level, RoomId};
+use client::notifications::{Subject, SubscriptionId};
+use rooms::{Level, RecordId, RoomId};
 
 use super::schedule::CATCH_UP;
 use super::{Active, Notifier};
@@ -42,22 +43,30 @@ impl Active {
         if self.is_shared(model) { HEAD_START * rank as u32 } else { Duration::ZERO }
     }
 
-    pub(super) fn turn(&mut self, model: &mut Model, own: SubscriptionId, id: Id<16>) -> Turn {
+    pub(super) fn turn(
+        &mut self,
+        model: &mut Model,
+        own: SubscriptionId,
+        of: &Subject,
+    ) -> Result<Turn> {
         if !self.is_shared(model) {
-            return Turn::Own;
+            return Ok(Turn::Own);
         }
-        if model.notes.was_sent(own, id) {
-            return Turn::Over;
+        // A sibling may have had the message under another try's id.
+        let (room, id) = (RoomId(MessageId(of.room.0)), RecordId(MessageId(of.id.0)));
+        let mut ids = model.messages.timeline.aliases(room, id)?.into_iter().chain([id]);
+        if ids.any(|it| model.notes.was_sent(own, Id(it.0.0))) {
+            return Ok(Turn::Over);
         }
         let now = model.clock().instant();
         let since = *self.asks_since.get_or_insert(now);
         let has_read = model.notes.has_read_since(&model.driver, since, FRESH);
         if !has_read && now - since < CATCH_UP {
-            return Turn::Unknown;
+            return Ok(Turn::Unknown);
         }
         self.asks_since = None;
         let silence = (HEAD_START + self.deference(model)) / 2;
-        if model.notes.was_served_within(own, silence) { Turn::Unknown } else { Turn::Own }
+        Ok(if model.notes.was_served_within(own, silence) { Turn::Unknown } else { Turn::Own })
     }
 }
 

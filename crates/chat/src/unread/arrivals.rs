@@ -37,6 +37,7 @@ impl Unread {
         let timeline = &mut model.messages.timeline;
         let entered = entered.filter(|_| !timeline.room(room).has_history);
         let (entrants, news) = entered.map(|it| (it.accounts, it.news)).unwrap_or_default();
+        let news = timeline.new_among(room, &news)?;
         let places = timeline.take_for_news(room, &news)?;
         let end = timeline.room(room).end;
         let end_for = |account| {

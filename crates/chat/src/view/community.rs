@@ -71,7 +71,7 @@ impl<'a> View<'a> {
                 let id = self.find_message(room, name)?;
                 let root =
                     self.timeline.post(room, id)?.and_then(|it| it.message.post.body.label.thread);
-                Part::Thread(root.unwrap_or(id))
+                Part::Thread(self.timeline.lead(room, root.unwrap_or(id))?)
             }
             (None, None) => Part::Whole,
         })
@@ -95,9 +95,9 @@ impl<'a> View<'a> {
         if let Some(name) = thread.or(reply_to) {
             self.driver.room(self.asker.account, room)?;
             let earlier = self.find_placed(room, name)?;
-            let post = &earlier.message.post;
+            let (post, named) = (&earlier.message.post, self.find_message(room, name)?);
             label.channel = self.channel_of(&earlier);
-            label.thread = thread.map(|_| post.body.label.thread.unwrap_or(post.id));
+            label.thread = thread.map(|_| post.body.label.thread.unwrap_or(named));
         }
         match channel {
             Some(id) if label.thread.is_none() => label.channel = id,
@@ -179,7 +179,10 @@ impl<'a> View<'a> {
     /// The messages that are shown though they have been reported, each with who has, the latest first.
     fn reported(self, room: &Room) -> Result<Vec<(Kept, Vec<AccountId>)>> {
         let mut by = BTreeMap::<_, Vec<_>>::new();
-        room.reports().for_each(|it| by.entry(it.message).or_default().push(it.by));
+        for report in room.reports() {
+            let all = by.entry(self.timeline.lead(room.id, report.message)?).or_default();
+            all.extend((!all.contains(&report.by)).then_some(report.by));
+        }
         let mut all = Vec::new();
         for (id, by) in by {
             let kept = self.timeline.message(room.id, id)?;

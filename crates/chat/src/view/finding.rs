@@ -41,13 +41,13 @@ impl View<'_> {
 
     /// A message that the room shows, or has shown.
     pub fn find_placed(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
-        let post = self.timeline.post(room, self.find_message(room, name)?)?;
+        let post = self.timeline.leading(room, self.find_message(room, name)?)?;
         post.filter(Kept::is_placed).ok_or_else(|| missing(room, Error::NoMessage))
     }
 
     /// What came before a post lies below the start of this, and what came after it from the end on.
     pub fn find_position(&self, room: RoomId, name: &str) -> Result<Range<Position>, Failure> {
-        let post = self.timeline.post(room, self.find_message(room, name)?)?;
+        let post = self.timeline.leading(room, self.find_message(room, name)?)?;
         let Kept { message, position, number, .. } =
             post.ok_or_else(|| missing(room, Error::NoMessage))?;
         if message.post.body.content.amendment().is_none() {

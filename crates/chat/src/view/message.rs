@@ -51,6 +51,7 @@ impl View<'_> {
             folded,
             text,
             edited,
+            replaces: None,
         })
     }
 
@@ -112,12 +113,12 @@ impl View<'_> {
     /// It is looked up each time, so that no reply keeps a deleted text.
     pub fn quote(&self, room: RoomId, id: RecordId) -> Result<Quote> {
         let Some(kept) = self.visible(room, id)? else {
-            return Ok(Quote { id, name: None, text: None });
+            return Ok(Quote { id: self.timeline.lead(room, id)?, name: None, text: None });
         };
         let file = kept.message.post.body.content.file().map(|it| it.name.clone());
         let text =
             file.or(self.timeline.text(&kept)?.0).map(|it| rooms::text::excerpt(&it, QUOTED));
-        Ok(Quote { id, name: Some(kept.message.post.body.name), text })
+        Ok(Quote { id: kept.message.post.id, name: Some(kept.message.post.body.name), text })
     }
 
     pub fn reactions(&self, room: RoomId, id: RecordId) -> Result<Vec<Reaction>> {

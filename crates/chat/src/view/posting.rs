@@ -15,8 +15,8 @@ impl View<'_> {
 
     /// One that has been deleted will do, or a retry would be refused for a reply that is stored.
     pub fn answered(&self, room: RoomId, to: &str) -> Result<(RecordId, AccountId), Failure> {
-        let post = self.find_placed(room, to)?.message.post;
-        Ok((post.id, post.author))
+        // The id stays as it is given, though another try may lead, or a retry could be another send.
+        Ok((self.find_message(room, to)?, self.find_placed(room, to)?.message.post.author))
     }
 
     pub fn edit(&self, room: RoomId, name: &str, text: String) -> Result<Action, Failure> {
@@ -66,7 +66,7 @@ impl View<'_> {
 
     /// The message that was sent, or that an edit or a reaction was about.
     pub fn posted(&self, room: RoomId, id: RecordId) -> Result<Message, Failure> {
-        let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
+        let post = self.timeline.leading(room, id)?.ok_or(Error::NoMessage)?;
         let target = post.message.post.body.content.amendment().map(|it| it.message);
         let target = target.map(|it| self.visible(room, it)).transpose()?;
         Ok(self.message(&target.unwrap_or(Some(post)).ok_or(Error::NoMessage)?)?)

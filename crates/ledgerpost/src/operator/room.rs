@@ -128,7 +128,7 @@ async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
     let (mut after, mut is_held_up, mut labels) = (None, false, Labels::default());
     loop {
         match endpoint.chat::<Updates>(&Call::Updates { after, resume: None, wait: true }).await {
-            Ok(updates) => {
+            Ok(mut updates) => {
                 if after.replace(updates.cursor).is_none() || std::mem::take(&mut is_held_up) {
                     eprintln!("Live.");
                 }
@@ -136,6 +136,10 @@ async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
                     true if updates.is_empty() => {}
                     true => print::json(&updates)?,
                     false => {
+                        // Such a message has been printed, and its first id still names it.
+                        for it in updates.messages.extract_if(.., |it| it.replaces.is_some()) {
+                            updates.deleted.retain(|old| Some(old.id) != it.replaces);
+                        }
                         // A channel may have been renamed.
                         if updates.me {
                             labels = Labels::default();

@@ -6,7 +6,6 @@ use fastrand::Rng;
 use sim::{Blocks, Node};
 
 use super::Trial;
-use super::record::Span;
 use crate::{Failure, File, Snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,7 +84,6 @@ impl Trial {
         let (town, longest) = (&self.town, [100, 2000, 8000][rng.usize(..3)]);
         let span = Duration::from_millis(rng.u64(..longest));
         self.tell(format!("{node}: {fault:?} for {span:?}"));
-        self.record.borrow_mut().faults.push(Span { began: town.now(), ended: town.now() + span });
         match fault {
             Fault::Pause => {
                 town.world().pause(node);

@@ -31,11 +31,15 @@ const SKEW: i64 = 3000;
 const KINDS: [&str; 2] = ["public", "private"];
 /// The first person, who has made the rooms.
 const OWNER: usize = 0;
+/// The one who [sends twice](Options::sends_twice).
+const TWO_TABS: usize = 1;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     /// The faults to draw from. By default the seed picks a few kinds.
     pub faults: Option<Vec<Fault>>,
+    /// The second person has their account on two nodes, sends each message through both, and changes their name.
+    pub sends_twice: bool,
     /// Writes every call and fault to standard error.
     pub trace: bool,
 }
@@ -43,6 +47,8 @@ pub struct Options {
 struct Trial {
     town: Town,
     people: Vec<Person>,
+    /// The account of [`TWO_TABS`] on its other node.
+    second_tab: Option<Person>,
     accounts: Vec<String>,
     rooms: Vec<String>,
     /// The longest pause of one who talks, in milliseconds.
@@ -66,7 +72,7 @@ pub fn run(seed: u64, options: &Options) -> Record {
     let settings = Settings { seed, stores, relays, wires, ..Settings::default() };
     Town::run(settings, async |town| {
         let (steady, drifters) = (rng.usize(2..=4), rng.usize(1..=3));
-        let trial = Trial::found(town, steady + drifters, options.trace, &mut rng).await;
+        let trial = Trial::found(town, steady + drifters, options, &mut rng).await;
         let drawn = Vec::from_iter((0..rng.usize(1..=4)).flat_map(|_| rng.choice(Fault::ALL)));
         trial.tell(format!("{stores} stores, {relays} relays, {wires:?}, {steady} who stay"));
         trial.play(steady, options.faults.as_ref().unwrap_or(&drawn), rng).await;
@@ -75,7 +81,8 @@ pub fn run(seed: u64, options: &Options) -> Record {
 }
 
 impl Trial {
-    async fn found(town: Town, count: usize, trace: bool, rng: &mut Rng) -> Self {
+    async fn found(town: Town, count: usize, options: &Options, rng: &mut Rng) -> Self {
+        let trace = options.trace;
         let (relays, mut story) = (town.world().relays(), Vec::new());
         for &node in &relays {
             let (slowness, ahead) =
@@ -97,12 +104,19 @@ impl Trial {
             let create = json!({ "name": "Garden", "kind": kind });
             rooms.push(text(&people[OWNER].call("create", create).await["room"]));
         }
+        let second_tab = options.sends_twice.then(|| {
+            let others = Vec::from_iter(relays.iter().filter(|it| **it != people[TWO_TABS].node));
+            let node = *others[rng.usize(..others.len())];
+            story.push(format!("person {TWO_TABS} is on {node} too"));
+            Person::new(&town, node, "second_tab")
+        });
         let (pace, record) =
             ([300, 1500][rng.usize(..2)], Record { story, ..Record::default() }.into());
         let (storm_end, is_calm, removals, losses) = Default::default();
         Self {
             town,
             people,
+            second_tab,
             accounts,
             rooms,
             pace,
@@ -122,6 +136,9 @@ impl Trial {
             for room in (0..self.rooms.len()).filter(|_| who < steady) {
                 self.join(who, room).await;
             }
+        }
+        if let Some(tab) = &self.second_tab {
+            tab.import_copy(self.people[TWO_TABS].call("export", json!({})).await).await;
         }
         self.storm_end.set(self.town.now() + STORM);
         let relays = self.town.world().relays();

@@ -6,11 +6,13 @@ use base::Instant;
 use chat::answer::{Found, Me, Members, Message, Page, Updates};
 use client::{Code, Refusal};
 use fastrand::Rng;
+use futures_util::future::join;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::record::{Look, Mark, Post, Seen, Span, Stay, Summary, Update};
-use super::{OWNER, Trial};
+use super::{OWNER, TWO_TABS, Trial};
+use crate::Person;
 
 /// Every text has it.
 const COMMON_WORD: &str = "tomato";
@@ -166,6 +168,9 @@ impl Trial {
             }
             _ => {
                 let mentions = rng.choice(0..self.people.len()).filter(|_| rng.u8(..4) == 0);
+                // Their name changes.
+                let mentions = mentions.filter(|it| *it != TWO_TABS || self.second_tab.is_none());
+                let second_tab = self.second_tab.as_ref().filter(|_| who == TWO_TABS);
                 let (index, (id, deletion, reactors)) =
                     (self.record.borrow().posts.len(), Default::default());
                 let new = Post {
@@ -173,6 +178,7 @@ impl Trial {
                     author: who,
                     mentions,
                     id,
+                    is_sent_twice: second_tab.is_some(),
                     versions: vec![span],
                     deletion,
                     reactors,
@@ -180,12 +186,25 @@ impl Trial {
                 self.record.borrow_mut().posts.push(new);
                 let send =
                     json!({ "room": self.rooms[room], "text": self.words(index, 0), "key": "k" });
-                let sent: Message = self.call(who, "send", send).await?;
+                let again = self.send_again(second_tab, send.clone(), rng);
+                let sent: Message = join(self.call(who, "send", send), again).await.0?;
                 post(index).id = Some(sent.id.to_string());
                 post(index).versions[0] = self.end(span);
             }
         }
         Some(())
+    }
+
+    /// One try through the other node, at about the same time, and perhaps under a new name.
+    async fn send_again(&self, tab: Option<&Person>, mut send: Value, rng: &mut Rng) {
+        let Some(tab) = tab else { return };
+        if rng.u8(..4) == 0 {
+            _ = tab.try_once("rename", json!({ "name": format!("tab{}", rng.u16(..)) })).await;
+        }
+        let longest = [1, 100, 1000][rng.usize(..3)];
+        self.rest(rng, longest).await;
+        send["failovers"] = rng.u8(..2).into();
+        _ = tab.try_once("send", send).await;
     }
 
     fn words(&self, post: usize, version: usize) -> String {
@@ -272,5 +291,6 @@ fn seen(message: &Message) -> Seen {
         panic!("nobody has sent {text:?}, which is {}", message.id);
     };
     let reactions = message.reactions.iter().map(|it| it.count).sum();
-    Seen { post, version, id: message.id.to_string(), position: message.position.0, reactions }
+    let (id, is_replacement) = (message.id.to_string(), message.replaces.is_some());
+    Seen { post, version, id, is_replacement, position: message.position.0, reactions }
 }

@@ -19,6 +19,8 @@ pub struct Post {
     pub mentions: Option<usize>,
     /// That of its answer.
     pub id: Option<String>,
+    /// It was sent through two nodes, so another try may have taken the place of that one.
+    pub is_sent_twice: bool,
     /// Its sending, and then each edit.
     pub versions: Vec<Span>,
     pub deletion: Option<Span>,
@@ -32,6 +34,8 @@ pub struct Seen {
     pub post: usize,
     pub version: usize,
     pub id: String,
+    /// It takes the place of another try.
+    pub is_replacement: bool,
     pub position: u64,
     pub reactions: usize,
 }
@@ -95,7 +99,6 @@ pub struct Summary {
 pub struct Record {
     /// The network and its faults, in words.
     pub story: Vec<String>,
-    pub faults: Vec<Span>,
     pub posts: Vec<Post>,
     pub looks: Vec<Look>,
     pub updates: Vec<Update>,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use base::Instant;
 use rooms::FRESH;
 
+use super::SKEW;
 use super::record::{Look, Mark, Post, Record, Seen, Span, Stay, Summary};
-use super::{KINDS, SKEW};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
@@ -19,13 +19,15 @@ pub enum Rule {
     PageIsCurrent,
     /// A message is shown once, with the id of its answer, however often it was retried.
     ShownOnce,
+    /// In the end all have it under one id, through however many nodes it was sent.
+    OneId,
     /// A sender's messages stand in the order of their sending.
     SendersOrder,
     /// A message keeps its position while its reader stays, and their node keeps `rooms.db`.
     NeverMoves,
     /// One who is out sees nothing that was sent 5 s later.
     OutSeesNothing,
-    /// `updates` repeats a message only under `rebuilt`.
+    /// `updates` repeats a message only under `rebuilt`, or as one that `replaces` another try.
     UpdatesOnce,
     /// What it gives comes to the same as the pages.
     UpdatesAddUp,
@@ -62,6 +64,11 @@ pub fn judge(record: &Record) -> BTreeMap<Rule, Vec<String>> {
     let readers = BTreeSet::from_iter(record.stays.iter().map(|it| it.person));
     readers.into_iter().for_each(|reader| judge_updates(record, reader, &mut breaches));
     judge_members(record, &mut breaches);
+    let mut ids = BTreeMap::new();
+    for Seen { post, id, .. } in record.summaries.values().flat_map(|it| &it.look.messages) {
+        breaches
+            .demand(*ids.entry(post).or_insert(id) == id, Rule::OneId, || format!("post {post}"));
+    }
     record.summaries.values().for_each(|it| judge_summary(record, it, &mut breaches));
     let mut all = BTreeMap::<_, Vec<_>>::new();
     breaches.0.into_iter().for_each(|(rule, what)| all.entry(rule).or_default().push(what));
@@ -90,21 +97,14 @@ fn judge_look(record: &Record, look: &Look, breaches: &mut Breaches) {
     let (mut had, mut latest) = (BTreeSet::new(), BTreeMap::new());
     for Seen { post: index, id, .. } in messages {
         let post = &record.posts[*index];
-        let is_own = post.room == *room && post.id.as_ref().is_none_or(|it| it == id);
+        let is_own =
+            post.room == *room && post.id.as_ref().is_none_or(|it| it == id || post.is_sent_twice);
         breaches.demand(had.insert(index) && is_own, Rule::ShownOnce, case(*index));
-        let is_in_order =
-            latest.insert(post.author, index) <= Some(index) || may_be_overtaken(record, post);
+        // Only a node keeps an order.
+        let is_in_order = post.is_sent_twice || latest.insert(post.author, index) <= Some(index);
         breaches.demand(is_in_order, Rule::SendersOrder, case(*index));
         breaches.demand(may_see(record, *reader, post, *ended), Rule::OutSeesNothing, case(*index));
     }
-}
-
-/// A known issue: its sender's next may be in another topic, whose stream is quicker.
-fn may_be_overtaken(record: &Record, post: &Post) -> bool {
-    let sending = post.versions[0];
-    let is_near =
-        |it: &Span| it.began <= sending.ended + FRESH && sending.began <= it.ended + FRESH;
-    KINDS[post.room] == "private" && record.faults.iter().any(is_near)
 }
 
 fn judge_positions<'a>(
@@ -134,21 +134,22 @@ fn may_see(record: &Record, reader: usize, post: &Post, at: Instant) -> bool {
 }
 
 fn judge_updates(record: &Record, reader: usize, breaches: &mut Breaches) {
-    // By their ids, with their versions and counts of reactions.
+    // By their ids, with their posts, versions and counts of reactions.
     let (mut followed, mut had) = (BTreeMap::new(), BTreeSet::new());
     for update in record.updates.iter().filter(|it| it.reader == reader) {
         let case = |post| move || format!("post {post} for person {reader}, at {:?}", update.at);
-        for Seen { post, .. } in &update.messages {
-            breaches.demand(had.insert(post) || update.rebuilt, Rule::UpdatesOnce, case(*post));
+        for Seen { post, is_replacement, .. } in &update.messages {
+            let may_repeat = update.rebuilt || *is_replacement && record.posts[*post].is_sent_twice;
+            breaches.demand(had.insert(post) || may_repeat, Rule::UpdatesOnce, case(*post));
             let may_see = may_see(record, reader, &record.posts[*post], update.at);
             breaches.demand(may_see, Rule::OutSeesNothing, case(*post));
         }
         let known = Vec::from_iter(update.edited.iter().filter(|it| followed.contains_key(&it.id)));
         for it in update.messages.iter().chain(known) {
-            followed.insert(&it.id, (it.version, it.reactions));
+            followed.insert(&it.id, (it.post, it.version, it.reactions));
         }
         for (id, count) in &update.reacted {
-            followed.entry(id).and_modify(|it| it.1 = *count);
+            followed.entry(id).and_modify(|it| it.2 = *count);
         }
         update.deleted.iter().for_each(|id| _ = followed.remove(id));
     }
@@ -159,11 +160,13 @@ fn judge_updates(record: &Record, reader: usize, breaches: &mut Breaches) {
             continue;
         };
         // It need not give what a room held before a join.
-        if let Some(id) = post.id.as_ref().filter(|_| post.versions[0].began > stay.join.ended) {
-            let shown = summary.look.messages.iter().find(|it| it.post == index);
-            let (shown, followed) = (shown.map(|it| (it.version, it.reactions)), followed.get(id));
+        if post.id.is_some() && post.versions[0].began > stay.join.ended {
+            let shown = summary.look.messages.iter().filter(|it| it.post == index);
+            let shown = Vec::from_iter(shown.map(|it| (&it.id, (index, it.version, it.reactions))));
+            let followed = followed.iter().map(|(id, it)| (*id, *it));
+            let followed = Vec::from_iter(followed.filter(|it| it.1.0 == index));
             let case = || format!("post {index} for person {reader}: {followed:?}, not {shown:?}");
-            breaches.demand(shown.as_ref() == followed, Rule::UpdatesAddUp, case);
+            breaches.demand(shown == followed, Rule::UpdatesAddUp, case);
         }
     }
 }

@@ -8,6 +8,7 @@ mod faults;
 mod moves;
 mod settings;
 mod trials;
+mod tries;
 
 use sim::{Node, Settings};
 

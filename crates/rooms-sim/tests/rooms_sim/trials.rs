@@ -6,16 +6,25 @@ use base::Instant;
 use rooms_sim::trial::record::{Look, Record, Span, Summary};
 use rooms_sim::trial::{Fault, Options, Rule, judge, run};
 
-/// `FIRST` and `SEEDS` choose the seeds, `FAULTS` the kinds of fault, and `TRACE` shows every call.
 #[test]
 fn rooms_keep_their_promises_under_faults() {
+    run_seeds(false, 60);
+}
+
+#[test]
+fn a_message_that_is_sent_through_two_nodes_is_one_under_faults() {
+    run_seeds(true, 30);
+}
+
+/// `FIRST` and `SEEDS` choose the seeds, `FAULTS` the kinds of fault, and `TRACE` shows every call.
+fn run_seeds(sends_twice: bool, seeds: u64) {
     let variable = |name| std::env::var(name).ok();
     let number = |name, default| variable(name).map_or(default, |it| it.parse().unwrap());
     let is_in = |list: &str, fault: &Fault| list.split(',').any(|it| it == format!("{fault:?}"));
     let faults = variable("FAULTS")
         .map(|list| Fault::ALL.into_iter().filter(|it| is_in(&list, it)).collect());
     let (first, options) =
-        (number("FIRST", 0), Options { faults, trace: variable("TRACE").is_some() });
+        (number("FIRST", 0), Options { faults, sends_twice, trace: variable("TRACE").is_some() });
     let fails = |seed: &u64| {
         let Ok(record) = catch_unwind(|| run(*seed, &options)) else {
             println!("seed {seed} panics");
@@ -30,7 +39,7 @@ fn rooms_keep_their_promises_under_faults() {
         }
         !breaches.is_empty()
     };
-    assert_eq!(Vec::from_iter((first..first + number("SEEDS", 60)).filter(fails)), [0; 0]);
+    assert_eq!(Vec::from_iter((first..first + number("SEEDS", seeds)).filter(fails)), [0; 0]);
 }
 
 #[test]
@@ -82,6 +91,7 @@ fn each_rule_catches_a_spoiled_record() {
     caught(Rule::PageIsCurrent, &|it| look(it).messages.iter_mut().for_each(|it| it.version = 0));
     caught(Rule::ShownOnce, &|it| look(it).messages.insert(0, first.clone()));
     caught(Rule::ShownOnce, &|it| look(it).messages[0].id.push('0'));
+    caught(Rule::OneId, &|it| look(it).messages[0].id.push('0'));
     caught(Rule::SendersOrder, &|it| look(it).messages.reverse());
     caught(Rule::NeverMoves, &|it| {
         let mut moved = look(it).clone();

@@ -248,7 +248,8 @@ pub enum Extent {
 /// These accounts have brought the node to a room, and of all that it has read there, only the `news` has come since.
 pub struct Entered {
     pub accounts: BTreeSet<AccountId>,
-    pub news: Ids,
+    /// Posts, each with the time of its publish. One may have had another copy, or another try, before.
+    pub news: BTreeSet<(RecordId, Stamp)>,
 }
 
 /// A whole page. A partial one must be given as a failure.

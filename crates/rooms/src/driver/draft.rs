@@ -7,12 +7,11 @@ use bytes::Bytes;
 
 use super::Cx;
 use super::api::Source;
-use super::twins::Twin;
 use crate::crypto::Secret;
 use crate::packet::{self, Item};
 use crate::record::{Act, Byline, Change, Ids, Post, Presence, Signed};
 use crate::roster::Roster;
-use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, Network, RecordId, Room};
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, Network, RecordId, Room, Try};
 
 /// Invitations that cross can take a room past its limit, but only a misused link takes it past this.
 const MAX_COPIES: usize = 2 * MAX_MEMBERS;
@@ -88,8 +87,8 @@ pub(super) struct Draft<'a, E> {
     pub unverified: Option<Unverified>,
     /// The keyed message that it publishes.
     pub tried: Option<Byline>,
-    /// Those of its message, if the node has siblings.
-    pub twins: Vec<Twin>,
+    /// The kept tries of its message.
+    pub kept: Vec<Try>,
 }
 
 impl Room {
@@ -132,7 +131,7 @@ impl<'a, E> Draft<'a, E> {
             first_round: None,
             unverified: None,
             tried: None,
-            twins: Vec::new(),
+            kept: Vec::new(),
         }
     }
 

@@ -5,14 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::codec;
+use base::{Stamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::api::{Entered, Extent, Output, Page, Source, Ticket};
 use super::space::{Space, is_in_use};
 use super::{Cx, Slot};
-use crate::record::Ids;
-use crate::{AccountId, KeyId, Kind};
+use crate::{AccountId, KeyId, Kind, RecordId};
 
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -27,7 +26,7 @@ pub(super) struct Entrance<E> {
     failures: BTreeMap<AccountId, E>,
     /// What the second read has brought, once that has begun.
     #[serde(skip)]
-    pub news: Option<Ids>,
+    pub news: Option<BTreeSet<(RecordId, Stamp)>>,
 }
 
 impl<E> Entrance<E> {
@@ -97,7 +96,7 @@ impl<E: Clone> Space<E> {
             && entrance.news.is_none()
             && self.topics.values().all(|it| it.feed.has_been_read())
         {
-            entrance.news = Some(Ids::new());
+            entrance.news = Some(BTreeSet::new());
             for (key, topic) in &mut self.topics {
                 match entrance.ends.get(key) {
                     Some(None) => {}

@@ -10,19 +10,18 @@ use std::time::Duration;
 
 use base::{Identity, Instant, Stamp};
 
-use super::api::{Action, Done, Founding, Output, Source, Ticket};
+use super::api::{Action, Done, Founding, Order, Output, Source, Ticket};
 use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
 use super::moves::LONGEST_WAIT;
 use super::plan::{Listed, Next, Outcome};
 use super::space::{LINGER, Space};
-use super::twins::{Pair, Twin};
 use super::{Accounts, Cx, FRESH, Slot};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
 use crate::record::{About, Byline, Ids, Role, Signed};
 use crate::room::Carrier;
-use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope};
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope, Try};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
@@ -54,8 +53,6 @@ pub(super) enum Task {
     Confirm(Ids, Done),
     /// Answers a published message, once the log shows whether it stands.
     Verify(Unverified),
-    /// Stores the higher of two [twins](super::twins), and deletes the lower.
-    Supersede(Box<Pair>),
 }
 
 pub(super) struct Job<E> {
@@ -73,8 +70,8 @@ pub(super) struct Job<E> {
     deadline: Instant,
     /// Those of its last listing.
     scopes: BTreeSet<Scope>,
-    /// Those of its message, while it lists which of them the node has.
-    twins: Vec<Twin>,
+    /// The tries of its message that this has found.
+    kept: Vec<Try>,
     stage: Stage<E>,
 }
 
@@ -226,25 +223,26 @@ impl<E> Job<E> {
         let leavers = (is_undo && may_act).then(|| room.leavers()).into_iter().flatten();
         let strays = matches!(self.task, Task::Dismiss).then(|| room.strays(self.account));
         let others = leavers.map(|(who, _)| who).chain(strays.into_iter().flatten());
-        let successors = match self.task {
-            Task::Act(Action::Delete(id)) => room.successors(id),
-            _ => Ids::new(),
+        let sends = match &self.task {
+            Task::Act(Action::Send { content, label, key: Some(key) }) => {
+                key.sends(account, content, label)
+            }
+            _ => Vec::new(),
         };
-        let others = others.map(Scope::Author).chain(successors.into_iter().map(Scope::Message));
-        self.scope(room, account, may_act).into_iter().chain(others)
+        let others = others.map(Scope::Author).chain(sends.into_iter().map(Scope::Message));
+        self.scope(may_act).into_iter().chain(others)
     }
 
     /// Those of its target.
-    fn scope(&self, room: &Room, account: &Account, may_act: bool) -> Option<Scope> {
+    fn scope(&self, may_act: bool) -> Option<Scope> {
         match self.task {
-            Task::Act(Action::Delete(id)) => Some(Scope::Message(id)),
+            Task::Act(Action::Delete(id) | Action::Community(Order::Dismiss(id))) => {
+                Some(Scope::Message(id))
+            }
             Task::Act(Action::SetRole(who, _) | Action::Remove { who, purge: false, .. }) => {
                 may_act.then_some(Scope::Author(who))
             }
             Task::Act(Action::Purge(who)) => (who == self.account).then_some(Scope::Author(who)),
-            Task::Act(Action::Send { key: Some(_), .. }) => {
-                room.must_list_own(account).then_some(Scope::Author(self.account))
-            }
             Task::Act(Action::Leave) => Some(Scope::Author(self.account)),
             _ => None,
         }
@@ -291,15 +289,16 @@ impl<E: Clone> Space<E> {
             stage,
             renews: None,
             crowd: None,
-            twins: Vec::new(),
+            kept: Vec::new(),
         });
         Ok(self.jobs.last_mut().expect("it is there"))
     }
 
     pub fn on_listed(
         &mut self,
+        cx: &Cx<E>,
         ticket: Ticket,
-        posts: impl Iterator<Item = Byline>,
+        posts: impl Iterator<Item = Try>,
         is_last: bool,
     ) {
         let awaits =
@@ -308,22 +307,25 @@ impl<E: Clone> Space<E> {
         let Stage::Listing(_, left, listed) = &mut job.stage else {
             unreachable!("it awaits this")
         };
-        let is_send = matches!(job.task, Task::Act(Action::Send { .. })) && job.twins.is_empty();
-        // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
-        let takes_all = matches!(
-            job.task,
-            Task::Act(Action::Delete(_) | Action::Purge(_) | Action::Send { .. })
-        );
-        for post in posts {
-            if is_send {
-                self.room.note_own(post);
-            } else if takes_all || !self.room.defies_ban(&post) {
-                listed.insert(post.id, post.author);
+        for it in posts {
+            let author = it.post.author;
+            match job.task {
+                Task::Act(Action::Send { .. }) => job.kept.push(it),
+                // Without siblings no other try can be on its way, and the list is half as long.
+                Task::Act(Action::Purge(_)) if cx.siblings.is_empty() => {
+                    _ = listed.insert(it.post.id, author)
+                }
+                // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
+                Task::Act(Action::Delete(_) | Action::Purge(_)) => {
+                    listed.extend(it.ids().map(|id| (id, author)))
+                }
+                _ if self.room.defies_ban(&it.post) => {}
+                _ => _ = listed.insert(it.post.id, author),
             }
         }
         *left -= usize::from(is_last);
         if *left == 0 {
-            job.stage = if is_send { Stage::Waiting } else { Stage::Listed(mem::take(listed)) };
+            job.stage = Stage::Listed(mem::take(listed));
         }
     }
 
@@ -429,6 +431,7 @@ impl<E: Clone> Space<E> {
         loop {
             // The log has grown meanwhile, and a removal would void the messages that were not listed.
             if matches!(job.stage, Stage::Listed(_))
+                && job.side() != Some(Side::Sending)
                 && job.scopes(&self.room, account).any(|it| !job.scopes.contains(&it))
             {
                 job.stage = Stage::Waiting;
@@ -453,22 +456,10 @@ impl<E: Clone> Space<E> {
                     }
                     let (ticket, room) = (cx.ticket(log), self.room.id);
                     job.scopes = job.scopes(&self.room, account).collect();
-                    job.twins = match &job.task {
-                        Task::Act(Action::Send { content, label, key: Some(key) })
-                            if job.scopes.is_empty() && !cx.siblings.is_empty() =>
-                        {
-                            key.twins(cx, &self.room, account, content, label)
-                        }
-                        _ => Vec::new(),
-                    };
-                    job.scopes.extend(job.twins.iter().map(|it| Scope::Message(it.post.id)));
                     cx.outputs.extend(job.scopes.iter().map(|it| Output::List(ticket, room, *it)));
                     if job.scopes.is_empty() {
                         Stage::Listed(Listed::new())
                     } else {
-                        if job.is_waiting_send() && job.twins.is_empty() {
-                            self.room.list_own(account);
-                        }
                         Stage::Listing(ticket, job.scopes.len(), Listed::new())
                     }
                 }
@@ -476,15 +467,17 @@ impl<E: Clone> Space<E> {
                     if let Task::Verify(Unverified { post, is_keyed: true }) = &job.task {
                         self.room.note_stored(cx.network.node, &[post.id].into(), cx.now.wall);
                     }
-                    let is_gone = |it| !self.room.could_send(it) || self.room.is_deleted(it);
+                    let is_gone = |it: &Byline| {
+                        !self.room.could_send(it) || self.room.has_deleted(it.id, it.author)
+                    };
                     if matches!(job.task, Task::Act(_)) && job.renews.as_ref().is_some_and(is_gone)
                     {
                         return Err(Error::NoMessage);
                     }
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
-                    (draft.first_round, draft.twins) =
-                        (job.first_round.take(), mem::take(&mut job.twins));
+                    (draft.first_round, draft.kept) =
+                        (job.first_round.take(), mem::take(&mut job.kept));
                     let next = draft.plan(&job.task, listed)?;
                     job.first_round = draft.first_round.take();
                     let (tried, publishes) = (draft.tried.take(), draft.finish()?);
@@ -583,11 +576,16 @@ impl<E: Clone> Space<E> {
         // The node may have lost its last writes. A message would then pass its author's earlier ones, and a
         // retry would miss its first try.
         let is_sure = self.has_read || self.newcomers.contains(&job.account);
-        let own_messages = if_listing(Need::Any).or((!is_sure).then_some(Need::Any));
-        // An earlier try may be on its way through a sibling's streams.
         let own_messages = match &job.task {
-            Task::Act(Action::Send { key: Some(key), .. }) if key.failovers > 0 => Some(Need::New),
-            _ => own_messages,
+            Task::Act(Action::Send { key: Some(key), .. }) => {
+                // An earlier try may be on its way through a sibling's streams. A new one would outlive a purge.
+                let is_accused = self.room.roster.accused.contains(&job.account);
+                match key.failovers > 0 || is_accused && !cx.siblings.is_empty() {
+                    true => Some(Need::New),
+                    false => (!is_sure || self.room.has_changed_for(account)).then_some(Need::Any),
+                }
+            }
+            _ => (!is_sure).then_some(Need::Any),
         };
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Found(_) | Task::Confirm(..) => return Ok(true),
@@ -625,9 +623,7 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Send { .. }) => (Need::Any, own_messages),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) | Task::Look => (Need::New, Some(Need::New)),
-            Task::Upkeep | Task::Carry(_) | Task::Verify(_) | Task::Supersede(_) => {
-                (Need::Within(FRESH), None)
-            }
+            Task::Upkeep | Task::Carry(_) | Task::Verify(_) => (Need::Within(FRESH), None),
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, if_listing(Need::New)),
         };

@@ -20,7 +20,6 @@ mod refresh;
 mod space;
 mod sweep;
 mod tick;
-mod twins;
 mod unclaimed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,13 +33,11 @@ pub use api::{
     Action, Blocked, Done, Entered, Extent, Founding, Order, Output, Page, Request, Rules, Saved,
     SendKey, Standing, Subject, Ticket,
 };
-pub use twins::WATCH;
 
 use crate::crypto::{Rng, Secret};
-use crate::record::Byline;
 use crate::room::{Carrier, Part};
 use crate::{Account, AccountId, Address, Error, Joined, Kind, Link, Network};
-use crate::{RecordId, Room, RoomId, Scope};
+use crate::{RecordId, Room, RoomId, Scope, Try};
 use api::Source;
 use backups::Backup;
 use feed::{Feed, Need};
@@ -382,12 +379,18 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room).is_some_and(|it| it.room.community().is_some())
     }
 
-    /// Whether this node shows `post` to the room's members, but for those who ignore its author.
-    pub fn shows(&self, room: RoomId, origin: NodeId, post: &Byline) -> bool {
-        self.spaces.get(&room).is_some_and(|space| space.room.shows(origin, post))
-            && !self.blocked.accounts.contains(&post.author)
-            && !self.blocked.messages.contains(&post.id)
-            && !self.blocked.nodes.contains(&origin)
+    /// Which of the tries of one send this node shows to the room's members, but for those who ignore its author.
+    pub fn shows(&self, room: RoomId, tries: &[Try]) -> Option<RecordId> {
+        let (room, Blocked { accounts, messages, nodes }) =
+            (&self.spaces.get(&room)?.room, &self.blocked);
+        if tries
+            .iter()
+            .any(|it| accounts.contains(&it.post.author) || messages.contains(&it.post.id))
+        {
+            return None;
+        }
+        let standing = tries.iter().filter(|it| room.shows(it) && !nodes.contains(&it.origin));
+        standing.max_by_key(|it| it.rank()).map(|it| it.post.id)
     }
 
     /// Whether `author` has deleted their message, which nothing undoes.
@@ -571,7 +574,7 @@ impl<E: Clone> Driver<E> {
         }
     }
 
-    /// `published` is the time of the message's latest copy.
+    /// `published` is the time of the message's latest copy. Tell it of each of its [ids](Try::ids).
     pub fn on_kept(&mut self, room: RoomId, id: RecordId, author: AccountId, published: Stamp) {
         if let Some(space) = touch(&mut self.spaces, &mut self.touched, Source::Log(room)) {
             space.room.note_copy(id, author, published);
@@ -592,14 +595,9 @@ impl<E: Clone> Driver<E> {
     }
 
     /// A list may come in parts.
-    pub fn on_listed(
-        &mut self,
-        ticket: Ticket,
-        posts: impl Iterator<Item = Byline>,
-        is_last: bool,
-    ) {
+    pub fn on_listed(&mut self, ticket: Ticket, posts: impl Iterator<Item = Try>, is_last: bool) {
         if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
-            space.on_listed(ticket, posts, is_last);
+            space.on_listed(&self.cx, ticket, posts, is_last);
         }
     }
 

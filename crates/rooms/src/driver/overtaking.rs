@@ -58,16 +58,20 @@ impl Room {
 impl<E: Clone> Space<E> {
     /// Begins a hold if the `message` calls for one. A room's first read takes the log first anyway.
     pub fn check_overtaking(&mut self, cx: &mut Cx<E>, message: &Message) {
-        let (Overtaking { hold, calm_until }, now) = (&mut self.overtaking, cx.now.instant);
-        if hold.is_none()
-            && *calm_until <= now
+        if !self.overtaking.holds()
+            && self.overtaking.calm_until <= cx.now.instant
             && self.has_read
             && message.origin != cx.network.node
             && self.room.restrains(message)
         {
-            let (since, until, judged) = (cx.number(), now + LONGEST_HOLD, self.room.judged);
-            *hold = Some(Hold { since, until, judged });
+            self.hold_for_log(cx);
         }
+    }
+
+    /// A hold that is under way takes a newer read, but no more time.
+    pub fn hold_for_log(&mut self, cx: &mut Cx<E>) {
+        let (since, until, judged) = (cx.number(), cx.now.instant + LONGEST_HOLD, self.room.judged);
+        self.overtaking.hold.get_or_insert(Hold { since, until, judged }).since = since;
     }
 
     /// Starts the read of a hold, and ends the hold once that is over.

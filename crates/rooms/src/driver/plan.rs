@@ -14,16 +14,17 @@ use bytes::Bytes;
 use super::api::{Action, Done, SendKey, Source};
 use super::draft::{Draft, FirstRound, Publish, Unverified};
 use super::jobs::Task;
-use super::twins::Twin;
 use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
 use crate::packet::A_LIST;
 use crate::record::{
     About, Act, Change, Content, Ids, Post, Removal, Role, Sanction, Signed, is_name,
 };
+use crate::room::Earlier;
 use crate::roster::{Person, Rank};
 use crate::{
-    AccountId, Address, Error, Joined, Kind, Label, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
+    AccountId, Address, Error, Joined, Kind, Label, MAX_DESCRIPTION, MAX_MEMBERS, Message,
+    RecordId, Try,
 };
 
 /// So many void removals are overruled by one record. Those who once moderated can make any number.
@@ -109,15 +110,6 @@ impl<'a, E> Draft<'a, E> {
                 Outcome::Left(self.back_up(None))
             }
             _ if !is_in => return Err(Error::NotMember),
-            Task::Supersede(_) if !self.room.is_ready_for_messages(&self.cx.network) => {
-                self.check_heard(self.room.is_open())?;
-                self.prepare();
-                return Ok(None);
-            }
-            Task::Supersede(pair) => {
-                self.part(pair)?;
-                Outcome::Done(Done::Ok)
-            }
             // A failed leave's entry in the backup may yet be stored, so a newer one goes before the presence.
             Task::Upkeep if self.has_half_left() => {
                 let joined = self.enter(&self.room.about().cloned().unwrap_or_default())?;
@@ -163,11 +155,13 @@ impl<'a, E> Draft<'a, E> {
         self.check_heard(is_own_affair || self.room.is_open())?;
         match *action {
             Action::Send { ref content, ref label, ref key } => {
-                return self.send(content, label, key.as_ref(), listed);
+                return self.send(content, label, key.as_ref());
             }
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
             Action::Leave => return self.leave(listed).map(Some),
-            Action::Community(ref order) => return Ok(Some(Outcome::Done(self.obey(order)?))),
+            Action::Community(ref order) => {
+                return Ok(Some(Outcome::Done(self.obey(order, listed)?)));
+            }
             Action::Typing => self.check_sender().and(self.check_voice())?,
             Action::CatchUp | Action::Refresh => {}
             Action::Describe { ref name, ref description, open } => {
@@ -226,13 +220,12 @@ impl<'a, E> Draft<'a, E> {
             }
             Action::Delete(id) => {
                 let author = listed.get(&id).ok_or(Error::NoMessage)?;
-                // With the twins that have replaced it.
-                let ids = listed.iter().filter(|it| it.1 == author).map(|it| *it.0);
+                let deletion = Act::Delete(listed.keys().copied().collect());
                 if *author == me {
-                    ids.for_each(|it| self.retract(it));
+                    self.note(deletion);
                 } else {
                     self.rank(Role::Moderator)?;
-                    self.change(Act::Delete(ids.collect()));
+                    self.change(deletion);
                 }
             }
         }
@@ -244,39 +237,38 @@ impl<'a, E> Draft<'a, E> {
         content: &Content,
         label: &Label,
         key: Option<&SendKey>,
-        twins: &Listed,
     ) -> Result<Option<Outcome>, Error<E>> {
-        let room = self.room;
-        self.check_sender()?;
+        let (room, account, here) = (self.room, self.account, self.cx.network.node);
+        let earlier = key
+            .and_then(|key| room.earlier_try((account, here), (key, content, label), &self.kept));
+        // A refusal would be final, though all are shown the message.
+        let is_kept = earlier.as_ref().is_some_and(|it| it.is_kept);
+        if !is_kept {
+            self.check_sender()?;
+        }
         if !room.is_ready_for_messages(&self.cx.network) {
             self.prepare();
             return Ok(None);
         }
-        let salt =
-            key.map_or_else(|| self.cx.rng.bytes(), |key| key.salt(self.account, key.failovers));
-        let sign = |(name, after)| {
-            let post = Post { salt, name, after, content: content.clone(), label: label.clone() };
-            Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post)
+        let (origin, post) = match earlier {
+            Some(Earlier { origin, post, .. }) => (origin, post),
+            None => {
+                let salt = key.map_or_else(|| self.cx.rng.bytes(), |key| key.salt(account));
+                let (name, after) = (account.name.clone(), self.person(account.id()).purges());
+                let post =
+                    Post { salt, name, after, content: content.clone(), label: label.clone() };
+                (here, Signed::sign(&account.key, &(room.id, here), post))
+            }
         };
-        let first_try = key.and_then(|_| room.first_try(self.account.id(), salt, sign));
-        let post = first_try.unwrap_or_else(|| sign(room.heading(self.account)));
         self.cx.note_signed(post.id);
-        let has_twins = !self.twins.is_empty();
-        let (Twin { node, post, .. }, lower) =
-            self.choose_twin(post, key.map_or(0, |it| it.failovers), twins);
-        // That is for a higher twin, which the node has yet to read.
-        if has_twins && twins.is_empty() && room.is_retracted(post.id, post.author) {
-            return Err(Error::Unconfirmed);
-        }
         // Another copy would outlive the message's edits.
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {
-            if !twins.contains_key(&post.id) {
+            if !is_kept {
                 self.check_rules(&post)?;
             }
-            self.publish(&post, node, key.is_some());
+            self.publish(&post, origin, key.is_some());
         }
-        self.supersede(&lower, post.id);
         if let Some(other) = room.address.other(self.account.id()) {
             self.request_talk(other, false)?;
         }
@@ -284,22 +276,24 @@ impl<'a, E> Draft<'a, E> {
     }
 
     /// A post of a sibling's has only been read, and may lie on one store.
-    pub(super) fn publish(&mut self, post: &Signed<Post>, origin: NodeId, is_keyed: bool) {
+    fn publish(&mut self, post: &Signed<Post>, origin: NodeId, is_keyed: bool) {
         let (room, here, keyed) = (self.room, self.cx.network.node, is_keyed.then_some(post.id));
-        if room.is_deleted(&post.byline()) || post.body.after != self.person(post.author).purges() {
-            self.records.extend(room.verdicts_on(&[(post.id, post.author)].into()).cloned());
+        let it = Try::of(origin, post);
+        if room.is_deleted(&it) || post.body.after != self.person(post.author).purges() {
+            self.records
+                .extend(room.verdicts_on(&it.ids().map(|id| (id, post.author)).into()).cloned());
         }
         let mut publish = self.to_messages(match origin == here {
             true => Message::payload(None, &post.bytes),
             false => Message::repeating(&self.account.key, (room.id, here), origin, post),
         });
-        if room.address.kind.is_public() && room.could_send(&post.byline()) {
+        if room.address.kind.is_public() && room.could_send(&it.post) {
             self.unverified = Some(Unverified { post: post.clone().into(), is_keyed });
         } else {
             publish.completes.own.extend(keyed);
         }
         let keyed = keyed.filter(|_| origin == here);
-        self.tried = keyed.map(|_| post.byline());
+        self.tried = keyed.map(|_| it.post);
         self.last.push(Publish { keyed, ..publish });
     }
 
@@ -311,7 +305,7 @@ impl<'a, E> Draft<'a, E> {
             self.prepare();
             return Ok(None);
         }
-        let shown = amendments.iter().filter(|it| room.shows(it.origin, &it.post.byline()));
+        let shown = amendments.iter().filter(|it| room.shows(&it.as_try()));
         let posts = shown.clone().map(|it| (it.post.id, it.post.author)).collect();
         self.records.extend(room.verdicts_on(&posts).cloned());
         let nodes = shown.clone().map(|it| it.origin).flat_map(|it| [it, self.cx.network.node]);

@@ -14,7 +14,6 @@ use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
 use super::moves::Move;
 use super::overtaking::Overtaking;
-use super::twins::Watch;
 use super::{Accounts, Cx, Slot};
 use crate::record::Role;
 use crate::room::Carrier;
@@ -50,7 +49,6 @@ pub(super) struct Space<E> {
     /// The nodes that have sent to each of those since the room last left one.
     heard: BTreeSet<(KeyId, NodeId)>,
     pub jobs: Vec<Job<E>>,
-    pub watch: Watch,
     pub next_move: Option<Move>,
     pub overtaking: Overtaking,
     /// The first letter that was owed at the last upkeep.
@@ -92,7 +90,6 @@ impl<E: Clone> Space<E> {
             topics: BTreeMap::new(),
             heard: BTreeSet::new(),
             jobs: Vec::new(),
-            watch: Watch::default(),
             next_move: None,
             overtaking: Overtaking::default(),
             owed: None,
@@ -189,7 +186,6 @@ impl<E: Clone> Space<E> {
             && self.entrance.is_none()
             && !self.overtaking.holds()
             && !self.expiry.has_gap()
-            && self.watch.is_empty()
             && !self.awaits_move(cx)
             && self.room.is_settled()
             && (LONGEST_UNREAD..=cx.network.retention).contains(&self.room.retention(&cx.network))
@@ -229,16 +225,14 @@ impl<E: Clone> Space<E> {
                     .flatten()
                     .map_or_else(|| Message::open_all(payload, id, origin, sent_at), |it| vec![it]);
                 for message in all.into_iter().filter(|it| is_heard || it.origin == origin) {
-                    self.room.note_copy(message.post.id, message.post.author, sent_at);
+                    for id in [message.post.id, message.post.send()] {
+                        self.room.note_copy(id, message.post.author, sent_at);
+                    }
                     self.expiry.spare(&message);
                     self.check_overtaking(cx, &message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
-                        news.insert(message.post.id);
+                        news.insert((message.post.id, sent_at));
                     }
-                    if message.origin == cx.network.node {
-                        self.room.note_own(message.post.byline());
-                    }
-                    self.watch(cx, &message);
                     cx.push(Output::Keep(id, Box::new(message)));
                 }
             }
@@ -246,15 +240,21 @@ impl<E: Clone> Space<E> {
     }
 
     /// A node sends under a new key only once its sends under others are answered. So its first message there
-    /// waits for a read of the topics that the room has just left, whose streams may be late.
+    /// waits for a read of the topics that the room has just left, whose streams may be late. So may the log's, and
+    /// that node may have made a key of its own at the same time as this one.
     fn await_stragglers(&mut self, cx: &mut Cx<E>, key: KeyId, origin: NodeId) {
         let is_open = self.topics.get(&Some(key)).is_some_and(|it| it.open_until.is_some());
         let may_pass = is_open && origin != cx.network.node && self.topics.len() > 1;
         if may_pass && self.heard.insert((key, origin)) {
+            let mut has_just_moved = false;
             for (_, topic) in self.topics.iter_mut().filter(|it| *it.0 != Some(key)) {
                 if topic.left_at.and(topic.open_until).is_some() {
                     topic.feed.catch_up(cx);
+                    has_just_moved = true;
                 }
+            }
+            if has_just_moved {
+                self.hold_for_log(cx);
             }
         }
     }
@@ -272,7 +272,6 @@ impl<E: Clone> Space<E> {
             let announced = std::mem::take(&mut self.announced);
             self.renew(cx, &self.members(&announced, accounts), None);
         }
-        self.part_twins(cx, accounts);
         self.plan_move(cx, accounts);
         let finished = self.run_jobs(cx, accounts);
         if !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined) {

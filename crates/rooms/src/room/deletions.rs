@@ -53,18 +53,13 @@ impl Room {
         self.note_copy(id, author, published);
     }
 
-    pub(super) fn has_deleted(&self, id: RecordId, author: AccountId) -> bool {
+    pub(crate) fn has_deleted(&self, id: RecordId, author: AccountId) -> bool {
         self.roster.deleted.contains(&id) || self.is_retracted(id, author)
     }
 
     pub(crate) fn is_retracted(&self, id: RecordId, author: AccountId) -> bool {
         self.retracted.contains(&(author, id))
             || self.tombstones.get(&id).is_some_and(|it| it.is_retracted)
-    }
-
-    /// The author of a message that this node has, if they have deleted it.
-    pub(crate) fn retractor(&self, id: RecordId) -> Option<AccountId> {
-        self.tombstones.get(&id).map(|it| it.author).filter(|it| self.is_retracted(id, *it))
     }
 
     /// Those that have had no copy stored since `due`, and are still needed. That is until a copy is a

@@ -20,6 +20,7 @@ use membership::Credential;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use letters::Letter;
+pub(crate) use retries::Earlier;
 pub(crate) use saved::Part;
 pub use view::{Member, Message, Scope};
 
@@ -56,7 +57,6 @@ pub struct Room {
     /// The network held nothing of the room from before this time, when it was last asked.
     expired: Stamp,
     tombstones: BTreeMap<RecordId, deletions::Tombstone>,
-    earlier: BTreeMap<AccountId, retries::EarlierPosts>,
     /// The last keyed messages that this node has published, and that may lack an acknowledgement.
     tried: Vec<Byline>,
     /// How long the log's keepers hold a message, once they have said.
@@ -113,7 +113,6 @@ impl Room {
             latest: Stamp(0),
             expired: Stamp(0),
             tombstones: BTreeMap::new(),
-            earlier: BTreeMap::new(),
             tried: Vec::new(),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),

@@ -1,49 +1,25 @@
-//! A message has its author's name and purges, so its retry must have the same ones to be the same message.
-
-use std::collections::{BTreeMap, BTreeSet};
-
-use base::MessageId;
+//! A retry repeats an earlier try if the node knows of one, so that the message keeps its id, and stays void.
 
 use super::Room;
-use crate::record::{Byline, Ids, Post, Signed};
-use crate::{Account, AccountId, RecordId};
+use crate::record::{Byline, Content, Post, Signed};
+use crate::tries::STEM;
+use crate::{Account, Label, RecordId, SendKey, Try};
 
 const MAX_TRIED: usize = 256;
 
-/// An author's name and purges.
-type Heading = (String, Ids);
-
-/// What an account has sent before its heading was this.
-pub(super) struct EarlierPosts {
-    heading: Heading,
-    /// Their salts and ids.
-    posts: BTreeMap<Heading, BTreeSet<([u8; 8], RecordId)>>,
+/// A try that the node has signed again.
+pub(crate) struct Earlier {
+    pub origin: base::NodeId,
+    pub post: Signed<Post>,
+    /// The node has read it, and so others may have.
+    pub is_kept: bool,
 }
 
 impl Room {
-    /// Whether its kept messages must be [listed](Self::list_own) before `account` can retry one.
-    pub(crate) fn must_list_own(&self, account: &Account) -> bool {
-        match self.earlier.get(&account.id()) {
-            Some(earlier) => earlier.heading != self.heading(account),
-            None => {
-                self.roster.accused.contains(&account.id())
-                    || self.presences(account.id()).any(|it| it.1.name != account.name)
-            }
-        }
-    }
-
-    /// Each of its kept messages must be [noted](Self::note_own) next.
-    pub(crate) fn list_own(&mut self, account: &Account) {
-        let earlier = EarlierPosts { heading: self.heading(account), posts: BTreeMap::new() };
-        self.earlier.insert(account.id(), earlier);
-    }
-
-    /// This node has sent that post.
-    pub(crate) fn note_own(&mut self, Byline { id, author, salt, name, after }: Byline) {
-        let heading = (name, after);
-        if let Some(earlier) = self.earlier.get_mut(&author).filter(|it| it.heading != heading) {
-            earlier.posts.entry(heading).or_default().insert((salt, id));
-        }
+    /// Whether a new try would be another post than one that `account` made here earlier.
+    pub(crate) fn has_changed_for(&self, account: &Account) -> bool {
+        self.roster.accused.contains(&account.id())
+            || self.presences(account.id()).any(|it| it.1.name != account.name)
     }
 
     /// This node publishes that post. If that fails, it may still be stored at any later time, after a
@@ -68,30 +44,37 @@ impl Room {
         self.tried.iter().map(|it| it.id)
     }
 
-    /// The earlier message with this `salt` that `sign` makes when it is given the heading of that time.
-    pub(crate) fn first_try(
+    /// The best of the `kept` tries of that message, or else the last that the node `here` has published in vain.
+    pub(crate) fn earlier_try(
         &self,
-        account: AccountId,
-        salt: [u8; 8],
-        sign: impl Fn(Heading) -> Signed<Post>,
-    ) -> Option<Signed<Post>> {
-        let [least, most] = [0, 255].map(|it| (salt, RecordId(MessageId([it; 16]))));
-        let mut earlier = self.earlier.get(&account).into_iter().flat_map(|it| &it.posts);
-        let kept = earlier.find_map(|(heading, posts)| {
-            posts.range(least..=most).next()?;
-            Some(sign(heading.clone())).filter(|it| posts.contains(&(salt, it.id)))
-        });
-        // One that a purge has voided since would show nowhere, so its retry may be another.
-        kept.or_else(|| {
-            let is_like =
-                |it: &&Byline| it.salt == salt && it.after == self.roster.person(account).purges();
-            self.tried.iter().rev().filter(is_like).find_map(|tried| {
-                Some(sign((tried.name.clone(), tried.after.clone()))).filter(|it| it.id == tried.id)
+        (account, here): (&Account, base::NodeId),
+        (key, content, label): (&SendKey, &Content, &Label),
+        kept: &[Try],
+    ) -> Option<Earlier> {
+        let salts = key.salts(account);
+        // An erased post has lost its stem with its text.
+        let sign = |origin, first: &Byline, is_kept| {
+            salts.iter().copied().find_map(|mut salt| {
+                salt[STEM] = first.salt[STEM];
+                let (name, after) = (first.name.clone(), first.after.clone());
+                let post =
+                    Post { salt, name, after, content: content.clone(), label: label.clone() };
+                let post = Signed::sign(&account.key, &(self.id, origin), post);
+                (post.id == first.id).then_some(Earlier { origin, post, is_kept })
             })
-        })
-    }
-
-    pub(crate) fn heading(&self, account: &Account) -> Heading {
-        (account.name.clone(), self.roster.person(account.id()).purges())
+        };
+        // One that is hidden only for its node's sake must not hide the message.
+        let counts =
+            |it: &&Try| self.hears(&it.origin) || !self.could_send(&it.post) || self.is_deleted(it);
+        let mut kept = Vec::from_iter(kept.iter().filter(counts));
+        kept.sort_by_key(|it| (self.shows(it), it.rank()));
+        // One that a purge has voided since would show nowhere, so its retry may be another.
+        let is_like = |it: &&Byline| {
+            salts.iter().any(|salt| salt[..STEM] == it.salt[..STEM])
+                && it.after == self.roster.person(account.id()).purges()
+        };
+        let mut failed = self.tried.iter().rev().filter(is_like);
+        (kept.iter().rev().find_map(|it| sign(it.origin, &it.post, true)))
+            .or_else(|| failed.find_map(|it| sign(here, it, false)))
     }
 }

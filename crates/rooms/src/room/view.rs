@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Carrier, Room};
 use crate::record::{About, Act, Body, Byline, Change, Post, Presence, Repeat, Role, Signed};
-use crate::{AccountId, Kind, RecordId, RoomId};
+use crate::{AccountId, Kind, RecordId, RoomId, Try};
 
 #[derive(Clone, Debug)]
 pub struct Message {
@@ -135,6 +135,7 @@ pub enum Scope {
     All,
     Author(AccountId),
     Node(NodeId),
+    /// The post with this id and the other tries of its send, or the tries of the send with this id.
     Message(RecordId),
 }
 
@@ -244,8 +245,9 @@ impl Room {
         }
     }
 
-    pub fn shows(&self, origin: NodeId, post: &Byline) -> bool {
-        self.hears(&origin) && self.could_send(post) && !self.is_deleted(post)
+    /// Whether it stands. Of several [tries](crate::tries) that do, a node shows one.
+    pub fn shows(&self, it: &Try) -> bool {
+        self.hears(&it.origin) && self.could_send(&it.post) && !self.is_deleted(it)
     }
 
     /// Whether a change that can hide or show messages has been undone.
@@ -268,8 +270,8 @@ impl Room {
         !self.could_send(post) && !self.roster.person(post.author).bans().is_disjoint(&post.after)
     }
 
-    pub(crate) fn is_deleted(&self, post: &Byline) -> bool {
-        self.has_deleted(post.id, post.author)
+    pub(crate) fn is_deleted(&self, it: &Try) -> bool {
+        it.ids().into_iter().any(|id| self.has_deleted(id, it.post.author))
     }
 
     pub(crate) fn is_open(&self) -> bool {

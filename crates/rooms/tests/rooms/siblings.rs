@@ -85,7 +85,7 @@ fn a_deletion_of_either_of_two_tries_holds_for_both() {
             let Ok(Done::Sent(second)) = world.finish(calls[1]) else { panic!("not sent") };
             crossed += usize::from(first != second);
             id = [first, second][world.rng.usize(..2)];
-            world.run([SECOND / 2, WATCH + 60 * SECOND][seed as usize / 4 % 3 - 1]);
+            world.run([SECOND / 2, 660 * SECOND][seed as usize / 4 % 3 - 1]);
         }
         world.act(deleter, room, Action::Delete(id));
         world.run(30 * SECOND);
@@ -111,6 +111,46 @@ fn an_owners_replaced_try_takes_no_message_with_it() {
         world.run(60 * SECOND);
         world.all_see(&[&adas[..], &[bob]].concat(), room, &["once"]);
     }
+}
+
+/// No node can tell whether the retry is the purged message, unless it has seen that. Its client was told that it is sent.
+#[test]
+fn a_retry_stands_if_its_first_try_was_purged_and_lost_before_any_sibling_saw_it() {
+    for kind in KINDS {
+        let (mut world, room, [a, b, c], bob) = garden(1, kind);
+        world.nodes[a.node].mishap = Some(Mishap { after: 0, witnesses: vec![bob.node] });
+        world.try_to(a, room, tried("once", 0)).unwrap_err();
+        assert_eq!(world.texts(bob, room), ["once"]);
+        world.act(bob, room, Action::Purge(a.id));
+        world.all_see(&[bob], room, &[]);
+        world.act(b, room, tried("once", 1));
+        world.all_see(&[a, b, c, bob], room, &["once"]);
+    }
+}
+
+#[test]
+fn a_purged_message_stays_void_through_a_sibling_whose_streams_are_late() {
+    for (kind, failovers) in KINDS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (mut world, room, [a, b, c], bob) = garden(1, kind);
+        world.nodes[b.node].lag = 30 * SECOND;
+        let first = world.act(a, room, tried("once", 0));
+        world.act(bob, room, Action::Purge(a.id));
+        // Any change reads the log, and no messages.
+        _ = world.try_to(b, room, Action::MakeLink);
+        assert_eq!(world.act(b, room, tried("once", failovers)), first);
+        world.run(60 * SECOND);
+        world.all_see(&[a, b, c, bob], room, &[]);
+    }
+}
+
+#[test]
+fn a_revoked_siblings_try_does_not_hide_its_retry() {
+    let (mut world, room, [a, b, c], bob) = garden(1, Kind::Public);
+    world.act(a, room, tried("once", 0));
+    world.revoke(a.node);
+    world.all_see(&[b, c, bob], room, &[]);
+    world.act(b, room, tried("once", 1));
+    world.all_see(&[b, c, bob], room, &["once"]);
 }
 
 /// A client gives each sibling a moment and moves on, while those stall, restart and are cut off.

@@ -35,6 +35,8 @@ pub struct Node {
     pub lasting: BTreeSet<Vec<u8>>,
     /// With whether each is shown, which changes only when the driver asks for a review.
     pub kept: BTreeMap<(RoomId, RecordId), (Message, bool)>,
+    /// The ids of the tries of each, which may have gone since.
+    sends: BTreeMap<(RoomId, RecordId), BTreeSet<RecordId>>,
     retracted: BTreeSet<(RoomId, AccountId, RecordId)>,
     pub streams: BTreeMap<Ticket, (TopicId, usize)>,
     siblings: BTreeSet<base::NodeId>,
@@ -48,6 +50,7 @@ pub struct Node {
     /// Each of its reads waits so long for its turn.
     pub queue: Duration,
     pub reads: usize,
+    /// Those of more than one message.
     pub lists: usize,
     pub mishap: Option<Mishap>,
 }
@@ -148,6 +151,7 @@ impl World {
             disk,
             lasting,
             kept,
+            sends: BTreeMap::new(),
             retracted: BTreeSet::new(),
             siblings: BTreeSet::new(),
             streams,
@@ -196,8 +200,6 @@ impl World {
         assert!(bad_keys.is_empty());
         node.driver = driver;
         node.driver.set_siblings(&node.siblings);
-        let recent = node.kept.iter().filter(|(_, it)| it.0.published >= now.wall - WATCH);
-        recent.for_each(|(key, it)| node.driver.watch(key.0, &it.0));
         node.streams.clear();
         node.life += 1;
     }
@@ -452,7 +454,7 @@ impl World {
     }
 
     fn carry_out(&mut self, index: usize, output: Output<&'static str>) {
-        let Node { driver, disk, lasting, kept, retracted, streams, reads, lists, .. } =
+        let Node { driver, disk, lasting, kept, sends, retracted, streams, reads, lists, .. } =
             &mut self.nodes[index];
         match output {
             Output::Publish { ticket, topic, payload, .. } => {
@@ -499,40 +501,37 @@ impl World {
                 retracted.extend(messages.into_iter().map(|id| (room, author, id)));
             }
             Output::Keep(room, message) => {
-                if retracted.contains(&(room, message.post.author, message.post.id)) {
-                    driver.on_retracted(
-                        room,
-                        message.post.id,
-                        message.post.author,
-                        message.published,
-                    );
+                let (it, sent_at) = (message.as_try(), message.sent_at);
+                for id in it
+                    .ids()
+                    .into_iter()
+                    .filter(|id| retracted.contains(&(room, it.post.author, *id)))
+                {
+                    driver.on_retracted(room, id, it.post.author, message.published);
                 }
-                let is_shown = driver.shows(room, message.origin, &message.post.byline());
-                let sent_at = message.sent_at;
-                let (first, _) =
-                    kept.entry((room, message.post.id)).or_insert((*message, is_shown));
+                sends.entry((room, it.send)).or_default().insert(it.post.id);
+                let (first, _) = kept.entry((room, it.post.id)).or_insert((*message, false));
                 first.sent_at = first.sent_at.min(sent_at);
+                self.nodes[index].review(room, it.send);
             }
             Output::Review(room, scope) => {
-                if let Scope::Message(id) = scope
-                    && let Some((it, _)) = kept.get(&(room, id))
-                {
-                    if retracted.contains(&(room, it.post.author, id)) {
-                        driver.on_retracted(room, id, it.post.author, it.published);
+                for it in self.nodes[index].list(room, scope) {
+                    let Node { driver, kept, retracted, .. } = &mut self.nodes[index];
+                    let (author, published) =
+                        (it.post.author, kept[&(room, it.post.id)].0.published);
+                    for id in it.ids().into_iter().filter(|_| matches!(scope, Scope::Message(_))) {
+                        if retracted.contains(&(room, author, id)) {
+                            driver.on_retracted(room, id, author, published);
+                        }
+                        driver.on_kept(room, id, author, published);
                     }
-                    driver.on_kept(room, id, it.post.author, it.published);
-                }
-                for (_, it) in
-                    kept.iter_mut().filter(|(key, it)| key.0 == room && covers(scope, &it.0))
-                {
-                    it.1 = driver.shows(room, it.0.origin, &it.0.post.byline());
+                    self.nodes[index].review(room, it.send);
                 }
             }
             Output::List(ticket, room, scope) => {
-                let listed = kept.iter().filter(|(key, it)| key.0 == room && covers(scope, &it.0));
-                let listed = listed.map(|(_, it)| it.0.post.byline());
-                *lists += 1;
-                driver.on_listed(ticket, listed, true);
+                *lists += usize::from(!matches!(scope, Scope::Message(_)));
+                let listed = self.nodes[index].list(room, scope);
+                self.nodes[index].driver.on_listed(ticket, listed.into_iter(), true);
             }
             Output::Expire { room, before, except } => kept.retain(|key, it| {
                 key.0 != room || it.0.sent_at >= before || except.contains(&key.1)
@@ -589,12 +588,26 @@ pub fn seeds(usual: &str) -> std::ops::Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-fn covers(scope: Scope, message: &Message) -> bool {
-    match scope {
-        Scope::All => true,
-        Scope::Author(author) => message.post.author == author,
-        Scope::Node(node) => message.origin == node,
-        Scope::Message(id) => message.post.id == id,
+impl Node {
+    fn list(&self, room: RoomId, scope: Scope) -> Vec<Try> {
+        if let Scope::Message(id) = scope {
+            let send = self.kept.get(&(room, id)).map_or(id, |it| it.0.post.send());
+            let ids = self.sends.get(&(room, send)).into_iter().flatten();
+            return ids.filter_map(|id| Some(self.kept.get(&(room, *id))?.0.as_try())).collect();
+        }
+        let covers = |it: &Message| {
+            [Scope::All, Scope::Author(it.post.author), Scope::Node(it.origin)].contains(&scope)
+        };
+        let all = self.kept.iter().filter(|(key, it)| key.0 == room && covers(&it.0));
+        all.map(|(_, it)| it.0.as_try()).collect()
+    }
+
+    fn review(&mut self, room: RoomId, send: RecordId) {
+        let tries = self.list(room, Scope::Message(send));
+        let shown = self.driver.shows(room, &tries);
+        for id in tries.iter().map(|it| it.post.id) {
+            self.kept.entry((room, id)).and_modify(|it| it.1 = Some(id) == shown);
+        }
     }
 }
 

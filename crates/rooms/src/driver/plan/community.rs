@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Identity, Stamp};
 
-use super::Outcome;
+use super::{Listed, Outcome};
 use crate::community::{
     Channel, Community, Deed, Entry, MAX_CHANNELS, MAX_SLOW_MODE, MAX_TIMEOUT, Value, pass,
 };
@@ -40,7 +40,7 @@ impl<'a, E> Draft<'a, E> {
         self.enter(about)
     }
 
-    pub(super) fn obey(&mut self, order: &Order) -> Result<Done, Error<E>> {
+    pub(super) fn obey(&mut self, order: &Order, listed: &Listed) -> Result<Done, Error<E>> {
         if !self.room.address.kind.is_public() {
             return Err(Error::NoCommunity);
         }
@@ -80,7 +80,8 @@ impl<'a, E> Draft<'a, E> {
                 }
             }
             Order::Dismiss(message) => {
-                let reports = self.room.reports().filter(|it| it.message == message);
+                let is_of_it = |id| id == message || listed.contains_key(&id);
+                let reports = self.room.reports().filter(|it| is_of_it(it.message));
                 let ids: Ids = reports.map(|it| it.id).collect();
                 (!ids.is_empty()).then(|| self.change(Act::Delete(ids)));
             }
