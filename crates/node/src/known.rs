@@ -33,6 +33,11 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// The wait after a write that failed.
 const RETRY: Duration = Duration::from_secs(10);
 
+/// Whether a run has saved the copy.
+pub fn was_saved(config: &Config) -> bool {
+    config.home.join(FILE).exists()
+}
+
 /// Makes the node the network's first. Returns the file that says so, in a new data folder.
 pub fn begin(config: &Config, network: NetworkId, first: &Directory) -> Result<PathBuf> {
     let [path, _] = foundings(config);

@@ -203,6 +203,7 @@ fn start_api(
         home: config.home.clone(),
         data: config.resolve(&config.data),
         is_throwaway,
+        has_run_before: !is_throwaway && known::was_saved(config),
         wake: Box::new(move || bell.ring()),
         traffic: Box::new(move || shown.lock().counters()),
     };

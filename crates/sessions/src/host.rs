@@ -16,6 +16,8 @@ pub struct Host {
     pub data: PathBuf,
     /// The node lasts only for this run, so its users have no past and are not saved.
     pub is_throwaway: bool,
+    /// Something outside the data folder shows an earlier run.
+    pub has_run_before: bool,
     /// Called from any thread when the queue of commands stops being empty.
     pub wake: Box<dyn Fn() + Send + Sync>,
     pub traffic: Traffic,

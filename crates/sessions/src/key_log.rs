@@ -15,6 +15,7 @@
 //! releases took all of them back by the digest [`ALL`].
 //!
 //! With the bit [`NUMBERED`] it is a [`Row`]: the producer, the time, and then the number and the floor.
+//! With [`CHECKED`] too, the floor's eight bytes hold how far it lies below the number, and the publish's [`Check`].
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -35,7 +36,8 @@ use users::{Lease, Pool, Share};
 
 use super::clock::{self, RETRY_WINDOW};
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
-use super::producers::{Claim, Number, ProducerId, Producers, Row};
+use super::lost_keys::LostKeys;
+use super::producers::{Check, Claim, Number, ProducerId, Producers, Row};
 use super::refused;
 use super::runs::{Extent, Note, Runs};
 use super::switch::Switch;
@@ -47,6 +49,7 @@ const OLD_EXTENSION: &str = "v1";
 const OLD_RECORD: usize = 24;
 const UNSENT: u64 = 1 << 63;
 const NUMBERED: u64 = 1 << 62;
+const CHECKED: u64 = 1 << 61;
 const ALL: Digest = shortened([0xff; 16]);
 /// Once the core has refused this node's clock, new tries are refused unlogged for this long. A try
 /// that is logged just before a crash cannot be told from one that was sent.
@@ -61,6 +64,7 @@ pub struct Keys {
     table: Arc<Mutex<KeyTable>>,
     producers: Arc<Mutex<Producers>>,
     pub runs: Runs,
+    pub lost: LostKeys,
     /// For each of those two.
     max_keys: usize,
     /// When the core last refused this node's clock.
@@ -80,8 +84,8 @@ pub struct Outgoing {
     pub record: Record,
     pub key: Option<(KeyId, Digest)>,
     pub is_numbered: bool,
-    /// Makes the command that says what kind of try it is.
-    pub kind: fn(Record) -> Command,
+    /// An earlier try may have left this node.
+    pub was_tried: bool,
 }
 
 impl Outgoing {
@@ -90,7 +94,7 @@ impl Outgoing {
     }
 
     pub fn command(self) -> (Call, Command) {
-        (self.call, (self.kind)(self.record))
+        (self.call, if self.was_tried { Command::Retry } else { Command::Publish }(self.record))
     }
 }
 
@@ -102,17 +106,18 @@ struct Queued {
 impl Keys {
     pub fn open(
         folder: PathBuf,
-        node: NodeId,
+        (node, has_run_before): (NodeId, bool),
         config: &Config,
         switch: Arc<Switch>,
     ) -> anyhow::Result<Self> {
-        let now = clock::now();
-        let Loaded { table, producers, written, running, extent } = load(&folder, now)
+        let (now, is_gone) = (clock::now(), has_run_before && !folder.exists());
+        let Loaded { table, producers, written, running, extent, removed } = load(&folder, now)
             .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let started = (now.instant, running);
-        let note = Note::begin(&folder, node, extent, running.saturating_sub(FILE_LIFE));
-        let keys = Self::new((table, producers, note.runs.clone()), config, queue);
+        let note = Note::begin(&folder, node, extent, &removed);
+        let mut keys = Self::new((table, producers, note.runs.clone()), config, queue);
+        keys.lost = LostKeys::open(now, &folder, is_gone || note.shows_loss);
         let (table, producers) = (keys.table.clone(), keys.producers.clone());
         let fault = keys.fault.clone();
         let writer =
@@ -131,6 +136,7 @@ impl Keys {
             table: Arc::new(table.into()),
             producers: Arc::new(producers.into()),
             runs,
+            lost: LostKeys::new(None),
             max_keys: config.max_keys,
             doubted: Mutex::default(),
             queue,
@@ -166,6 +172,7 @@ impl Keys {
             // A short digest may be another payload's, so only the keepers can acknowledge this one.
             Some(known) if [digest, shortened(digest)].contains(&known.digest) => {
                 table.count_try(key, known.sent_at, 1);
+                table.renew(key, known.sent_at, now.instant, Duration::ZERO);
                 Ok(Known { digest, copies: None, ..known })
             }
             Some(_) => Err(invalid("this key was used with another payload; use a new key")),
@@ -173,7 +180,7 @@ impl Keys {
             None => {
                 let sent_at = time(now)?;
                 table.insert(key, sent_at, digest, now);
-                Ok(Known { sent_at, digest, copies: None })
+                Ok(Known { sent_at, digest, copies: None, has_left: false })
             }
         }
     }
@@ -182,7 +189,7 @@ impl Keys {
     pub fn claim_number(
         &self,
         now: Now,
-        (number, sequence): (Number, &Sequence),
+        (number, sequence, check): (Number, &Sequence, Check),
         time: impl FnOnce(Stamp) -> Stamp,
     ) -> Result<Claim, Refusal> {
         if self.is_clock_doubted(now) {
@@ -191,7 +198,7 @@ impl Keys {
         let mut producers = self.producers.lock();
         producers.make_room(now.instant, number.0, sequence.floor.min(number.1));
         let is_full = producers.count() >= self.max_keys;
-        producers.claim(now, number, sequence, |after| {
+        producers.claim(now, (number, check), sequence, |after| {
             sequence.first_run.map_or(Ok(()), |run| self.vouch(now, run))?;
             if is_full { Err(too_many()) } else { Ok(time(after)) }
         })
@@ -288,6 +295,9 @@ impl Writer {
                 self.producers.lock().expire(now);
                 self.remove_old(now);
                 self.note.tick(now);
+                if now - self.started.0 > RETRY_WINDOW {
+                    LostKeys::outlast(&self.folder);
+                }
             }
         }
     }
@@ -382,21 +392,25 @@ struct Loaded {
     /// key may live longer than it must, and never shorter.
     running: Duration,
     extent: Extent,
+    /// That of the files which were too old.
+    removed: Extent,
 }
 
 fn load(folder: &Path, now: Now) -> io::Result<Loaded> {
     durable::create_folder(folder)?;
     let (mut table, mut written, files) = (KeyTable::default(), Written::new(), files(folder)?);
-    let (mut producers, mut extent) = (Producers::default(), Extent::new());
+    let (mut producers, mut extent, mut removed): (Producers, Extent, Extent) = Default::default();
     let running = files.last().map_or(Duration::ZERO, |it| it.0.running);
     for (created, path) in files {
         let age = running - created.running;
+        let is_old = path.extension().is_some_and(|it| it == OLD_EXTENSION);
+        let size = if is_old { OLD_RECORD } else { RECORD };
         if age > FILE_LIFE {
+            removed
+                .insert(created.name(), fs::metadata(&path).map_or(0, |it| it.len() / size as u64));
             remove(&path);
             continue;
         }
-        let is_old = path.extension().is_some_and(|it| it == OLD_EXTENSION);
-        let size = if is_old { OLD_RECORD } else { RECORD };
         let (sound, mut is_torn) = (extent.entry(created.name()).or_default(), false);
         for record in fs::read(&path)?.chunks_exact(size).map(decode) {
             let Some((key, sent_at, digest)) = record else {
@@ -409,23 +423,31 @@ fn load(folder: &Path, now: Now) -> io::Result<Loaded> {
                 continue;
             }
             let (is_try, sent_at) = (sent_at.0 & UNSENT == 0, Stamp(sent_at.0 & !UNSENT));
-            match table.get(key, now) {
-                _ if !is_try && digest == ALL => table.void(key, sent_at),
-                Some(known) if known.sent_at == sent_at => {
-                    table.count_try(key, sent_at, if is_try { 1 } else { -1 });
-                }
-                _ if is_try => {
-                    // The clock may have stepped between the stamp and the file.
-                    let fits = clock::distance(sent_at, created.wall) <= RETRY_WINDOW;
-                    let wall = if fits { created.wall } else { sent_at } + age;
-                    table.insert(key, sent_at, digest, Now { wall, ..now });
-                }
-                _ => {}
+            // The clock may have stepped between the stamp and the file.
+            let fits = clock::distance(sent_at, created.wall) <= RETRY_WINDOW;
+            let is_known = table.has(key, sent_at);
+            if !is_try && digest == ALL {
+                table.void(key, sent_at);
+            } else if is_known {
+                table.count_try(key, sent_at, if is_try { 1 } else { -1 });
+            } else if is_try {
+                let wall = if fits { created.wall } else { sent_at } + age;
+                table.insert(key, sent_at, digest, Now { wall, ..now });
+            }
+            if is_try && (is_known || fits && sent_at + FILE_SPAN < created.wall) {
+                table.renew(key, sent_at, now.instant, age.saturating_sub(FILE_SPAN));
             }
         }
         written.push_back((now.instant, path));
     }
-    Ok(Loaded { table, producers, written, running: running + Duration::from_micros(1), extent })
+    Ok(Loaded {
+        table,
+        producers,
+        written,
+        running: running + Duration::from_micros(1),
+        extent,
+        removed,
+    })
 }
 
 /// A file that stays is passed over by its age at the next start.
@@ -456,19 +478,26 @@ fn encode(key: KeyId, sent_at: Stamp, payload: Digest) -> [u8; RECORD] {
     record
 }
 
-fn encode_row(&Row { number, floor, sent_at, may_have_left }: &Row) -> [u8; RECORD] {
-    let bits = NUMBERED | if may_have_left { 0 } else { UNSENT };
+fn encode_row(&Row { number, floor, sent_at, may_have_left, check }: &Row) -> [u8; RECORD] {
+    let (bit, floor) = match check.zip(u32::try_from(number.1 - floor).ok()) {
+        Some((check, gap)) => (CHECKED, u64::from(check.0) << 32 | u64::from(gap)),
+        None => (0, floor),
+    };
+    let bits = NUMBERED | bit | if may_have_left { 0 } else { UNSENT };
     let numbers = u128::from(floor) << 64 | u128::from(number.1);
     encode(KeyId(number.0.0), Stamp(sent_at.0 | bits), numbers.to_le_bytes())
 }
 
 fn decode_row(producer: KeyId, time: Stamp, numbers: Digest) -> Row {
     let numbers = u128::from_le_bytes(numbers);
+    let (number, rest) = (numbers as u64, (numbers >> 64) as u64);
+    let check = (time.0 & CHECKED != 0).then_some(Check((rest >> 32) as u32));
     Row {
-        number: Number(ProducerId(producer.0), numbers as u64),
-        floor: (numbers >> 64) as u64,
-        sent_at: Stamp(time.0 & !(NUMBERED | UNSENT)),
+        number: Number(ProducerId(producer.0), number),
+        floor: check.map_or(rest, |_| number.saturating_sub((rest as u32).into())),
+        sent_at: Stamp(time.0 & !(NUMBERED | UNSENT | CHECKED)),
         may_have_left: time.0 & UNSENT == 0,
+        check,
     }
 }
 
@@ -493,7 +522,7 @@ mod tests {
     use super::*;
 
     fn empty() -> (KeyTable, Producers, Runs) {
-        let note = Note::begin(Path::new(""), NodeId([1; 32]), Extent::new(), Duration::ZERO);
+        let note = Note::begin(Path::new(""), NodeId([1; 32]), Extent::new(), &Extent::new());
         (KeyTable::default(), Producers::default(), note.runs)
     }
 
@@ -505,6 +534,7 @@ mod tests {
             floor: 1,
             sent_at: now.wall,
             may_have_left: number == 1,
+            check: (number == 3).then_some(Check(u32::MAX)),
         };
         for damaged in [2, 1] {
             let folder = tempfile::tempdir().unwrap();
@@ -534,7 +564,7 @@ mod tests {
                     record: record.clone(),
                     key,
                     is_numbered: false,
-                    kind: Command::Publish,
+                    was_tried: false,
                 },
                 Arc::default(),
             )
@@ -643,6 +673,49 @@ mod tests {
                     (elapsed + pause, if rng.bool() { resumed } else { running + pause });
             }
         }
+    }
+
+    /// The first try may be in a file that has been removed, or may never have reached the log.
+    #[test]
+    fn after_a_restart_a_key_lasts_for_the_whole_time_after_its_last_try() {
+        let (key, start) = (KeyId([1; 8]), Stamp(1 << 50));
+        for tries in [&[0, 570][..], &[570]] {
+            let known = [610, 1100, 1300].map(|latest| {
+                let folder = tempfile::tempdir().unwrap();
+                let write = |second, bytes: &[u8]| {
+                    let running = Duration::from_secs(second);
+                    fs::write(Created { running, wall: start + running }.path(folder.path()), bytes)
+                        .unwrap()
+                };
+                tries.iter().for_each(|it| write(*it, &encode(key, start, [0; 16])));
+                write(latest, &[]);
+                let now = Now { instant: Instant(0), wall: start + Duration::from_secs(latest) };
+                load(folder.path(), now).unwrap().table.get(key, now).is_some()
+            });
+            assert_eq!(known, [true, true, false]);
+        }
+    }
+
+    #[test]
+    fn a_folder_vouches_for_no_run_on_another_however_long_it_has_been_in_use() {
+        let (folder, node) = (tempfile::tempdir().unwrap(), NodeId([1; 32]));
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let run_on = |files: &[(u32, u64)]| {
+            fs::remove_dir_all(folder.path()).unwrap();
+            fs::create_dir(folder.path()).unwrap();
+            for &(windows, wall) in files {
+                let created = Created { running: windows * RETRY_WINDOW, wall: Stamp(wall) };
+                fs::write(created.path(folder.path()), encode(KeyId([1; 8]), now.wall, [0; 16]))
+                    .unwrap();
+            }
+            let Loaded { extent, removed, .. } = load(folder.path(), now).unwrap();
+            Note::begin(folder.path(), node, extent, &removed).runs
+        };
+        let vouches = [[(0, 1), (2, 2)], [(0, 3), (2, 2)]].map(|files| {
+            let first = run_on(&[(0, 1)]).own();
+            run_on(&files).has(now.instant, first)
+        });
+        assert_eq!(vouches, [true, false]);
     }
 
     /// These two payloads share the first four bytes of their digests.

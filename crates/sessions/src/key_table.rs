@@ -53,6 +53,8 @@ pub struct Known {
     pub digest: Digest,
     /// `None` until the message is acknowledged.
     pub copies: Option<ArrayVec<NodeId, COPIES>>,
+    /// A try may have left this node.
+    pub has_left: bool,
 }
 
 #[derive(Default)]
@@ -69,6 +71,8 @@ struct Generation {
     base: Stamp,
     newest: Stamp,
     entries: HashMap<KeyId, Entry>,
+    /// Those that were tried again age from then, since their first tries may never have left.
+    renewed: HashMap<KeyId, Stamp>,
 }
 
 struct Entry {
@@ -95,13 +99,19 @@ impl KeyTable {
         let mut newest_first = self.generations.iter().rev();
         let (generation, entry) = newest_first.find_map(|g| Some((g, g.entries.get(&key)?)))?;
         let sent_at = entry.sent_at(generation.base);
-        let age = reckon(generation.opened, now.instant) - sent_at;
+        let age = reckon(generation.opened, now.instant)
+            - generation.renewed.get(&key).map_or(sent_at, |it| sent_at.max(*it));
         // A new stamp makes a new message, so the old must be wrong, and must be stored nowhere.
-        let is_void =
-            entry.copies[..2] == [UNKNOWN, 0] && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
+        let has_left = entry.copies[..2] != [UNKNOWN, 0];
+        let is_void = !has_left && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
         let store = |&index: &u16| self.stores.get_index(index.into()).copied();
         let copies = entry.copies.iter().map(store).collect();
-        (age <= RETRY_WINDOW && !is_void).then_some(Known { sent_at, digest: entry.digest, copies })
+        (age <= RETRY_WINDOW && !is_void).then_some(Known {
+            sent_at,
+            digest: entry.digest,
+            copies,
+            has_left,
+        })
     }
 
     pub fn insert(&mut self, key: KeyId, sent_at: Stamp, digest: Digest, now: Now) {
@@ -117,12 +127,30 @@ impl KeyTable {
                 base,
                 newest: base,
                 entries: HashMap::default(),
+                renewed: HashMap::default(),
             });
         }
         let generation = self.generations.last_mut().expect("there is one by now");
         let offset = ((sent_at.0 - generation.base.0) as u32).to_ne_bytes();
         generation.newest = generation.newest.max(sent_at);
         generation.entries.insert(key, Entry { offset, digest, copies: [UNKNOWN, 1, 0] });
+    }
+
+    /// Whether `key` has had this time, even if that has lapsed.
+    pub fn has(&mut self, key: KeyId, sent_at: Stamp) -> bool {
+        find(&mut self.generations, key, sent_at).is_some()
+    }
+
+    /// Has the time for retries count from a try that was made so long `ago`.
+    pub fn renew(&mut self, key: KeyId, sent_at: Stamp, now: Instant, ago: Duration) {
+        let has = |it: &&mut Generation| {
+            it.entries.get(&key).is_some_and(|entry| entry.sent_at(it.base) == sent_at)
+        };
+        if let Some(generation) = self.generations.iter_mut().rfind(has) {
+            let tried = reckon(generation.opened, now) - ago;
+            generation.newest = generation.newest.max(tried);
+            generation.renewed.insert(key, tried);
+        }
     }
 
     /// If the stores cannot be named, a retry is published again, which is only slower.
@@ -193,13 +221,35 @@ mod tests {
             } else {
                 let digest = rng.u128(..).to_le_bytes();
                 table.insert(key, now.wall, digest, now);
-                model.insert(key, (now.instant, Known { sent_at: now.wall, digest, copies: None }));
+                model.insert(
+                    key,
+                    (
+                        now.instant,
+                        Known { sent_at: now.wall, digest, copies: None, has_left: true },
+                    ),
+                );
             }
             table.expire(now.instant);
             assert!(table.generations.len() <= 7);
         }
         table.expire(now.instant + 2 * RETRY_WINDOW);
         assert_eq!(table.count(), 0);
+    }
+
+    #[test]
+    fn a_key_lasts_for_the_whole_time_after_its_last_try() {
+        let (mut table, key) = (KeyTable::default(), KeyId([1; 8]));
+        let after = |s: u64| Now {
+            instant: Instant(s * 1_000_000),
+            wall: Stamp((1 << 50) + s * 1_000_000),
+        };
+        table.insert(key, after(0).wall, [1; 16], after(0));
+        table.renew(key, after(0).wall, after(570).instant, Duration::ZERO);
+        let known = [1169, 1171].map(after).map(|now| {
+            table.expire(now.instant);
+            (table.get(key, now).is_some(), table.count())
+        });
+        assert_eq!(known, [(true, 1), (false, 0)]);
     }
 
     #[test]
@@ -213,7 +263,8 @@ mod tests {
         table.insert(key, next.wall, [2; 16], next);
         table.count_try(key, first.wall, -1);
         table.acknowledge(key, first.wall, &[NodeId([1; 32]); COPIES]);
-        let unanswered = Known { sent_at: next.wall, digest: [2; 16], copies: None };
+        let unanswered =
+            Known { sent_at: next.wall, digest: [2; 16], copies: None, has_left: true };
         assert_eq!(table.get(key, Now { wall: next.wall + HOUR, ..next }), Some(unanswered));
     }
 

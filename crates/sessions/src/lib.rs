@@ -29,6 +29,7 @@ mod hub;
 pub mod json;
 mod key_log;
 mod key_table;
+mod lost_keys;
 mod mailbox;
 mod producers;
 mod publishing;
@@ -168,7 +169,7 @@ impl Service {
             trails,
             keys: Keys::open(
                 host.data.join(KEYS_FOLDER),
-                host.identity.id(),
+                (host.identity.id(), host.has_run_before),
                 config,
                 switch.clone(),
             )?,

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use base::{Instant, Now, Stamp};
+use base::{Instant, Now, Stamp, TopicId};
 use client::wire::Sequence;
 use client::{Code, Refusal, invalid};
 use foldhash::HashMap;
 
 use super::clock::{RETRY_WINDOW, distance};
+use super::key_table::KeyId;
 
 /// A hash of a user, and of the name that its client has chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +34,20 @@ impl Number {
     }
 }
 
+/// Tells a client's mistake from a retry. Only keepers acknowledge either, so it can be short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Check(pub u32);
+
+impl Check {
+    pub fn new(topic: TopicId, key: Option<KeyId>, payload: &[u8]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&topic.0).update(&key.map_or([0; 8], |it| it.0)).update(payload);
+        Self(u32::from_le_bytes(
+            *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"),
+        ))
+    }
+}
+
 /// What is saved of a publish. A later row replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row {
@@ -40,6 +55,8 @@ pub struct Row {
     pub floor: u64,
     pub sent_at: Stamp,
     pub may_have_left: bool,
+    /// Release 0.5.0 saved none.
+    pub check: Option<Check>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +86,7 @@ struct Entry {
     left: Instant,
     /// Those that may have left. A count that has overflowed stays.
     tries: u16,
+    check: Option<Check>,
 }
 
 impl Entry {
@@ -95,7 +113,7 @@ impl Producers {
     pub fn claim(
         &mut self,
         now: Now,
-        number: Number,
+        (number, check): (Number, Check),
         Sequence { floor, after, .. }: &Sequence,
         stamp: impl FnOnce(Stamp) -> Result<Stamp, Refusal>,
     ) -> Result<Claim, Refusal> {
@@ -107,6 +125,11 @@ impl Producers {
         let known_floor = self.floors.get(&number.0).map_or(0, |it| it.number);
         if number.1 < known_floor {
             return Err(invalid("a later publish has said that this one is done with"));
+        }
+        if self.open.get(&number).and_then(|it| it.check).is_some_and(|it| it != check) {
+            return Err(invalid(
+                "this number was used with another payload, topic or key; use a new number",
+            ));
         }
         let keeps_time = self.keeps_time(now, number);
         let known = self.open.get_mut(&number).filter(|_| keeps_time);
@@ -124,7 +147,8 @@ impl Producers {
                 earlier.map(|it| it.sent_at).ok_or_else(out_of_turn)
             };
             let sent_at = stamp(after.map(time_of).transpose()?.unwrap_or_default())?;
-            self.open.insert(number, Entry { sent_at, left: now.instant, tries: 1 });
+            self.open
+                .insert(number, Entry { sent_at, left: now.instant, tries: 1, check: Some(check) });
             Claim { sent_at, is_retry: false }
         };
         self.unsaved.extend((!claim.is_retry).then_some(number));
@@ -157,7 +181,8 @@ impl Producers {
     pub fn take_unsaved(&mut self) -> Vec<Row> {
         let row = |number: Number| {
             let (entry, floor) = (self.open.get(&number)?, self.floors.get(&number.0)?.number);
-            Some(Row { number, floor, sent_at: entry.sent_at, may_have_left: entry.tries > 0 })
+            let Entry { sent_at, tries, check, .. } = *entry;
+            Some(Row { number, floor, sent_at, may_have_left: tries > 0, check })
         };
         self.unsaved.drain(..).filter_map(row).collect()
     }
@@ -167,8 +192,12 @@ impl Producers {
         self.unsaved.splice(..0, rows.iter().map(|it| it.number));
     }
 
-    pub fn load(&mut self, now: Instant, Row { number, floor, sent_at, may_have_left }: Row) {
-        self.open.insert(number, Entry { sent_at, left: now, tries: may_have_left.into() });
+    pub fn load(
+        &mut self,
+        now: Instant,
+        Row { number, floor, sent_at, may_have_left, check }: Row,
+    ) {
+        self.open.insert(number, Entry { sent_at, left: now, tries: may_have_left.into(), check });
         self.raise_floor(now, number.0, floor);
     }
 
@@ -207,7 +236,8 @@ mod tests {
 
     fn claim(table: &mut Producers, wall: Stamp, it: Sequence) -> Result<Claim, Code> {
         let stamp = |after: Stamp| Ok(wall.max(Stamp(after.0 + 1)));
-        let claim = table.claim(Now { wall, ..START }, Number::new("ada", &it), &it, stamp);
+        let claim =
+            table.claim(Now { wall, ..START }, (Number::new("ada", &it), Check(0)), &it, stamp);
         claim.map_err(|it| it.code)
     }
 
@@ -275,6 +305,21 @@ mod tests {
     }
 
     #[test]
+    fn a_number_is_refused_for_another_payload_topic_or_key_after_a_restart_too() {
+        let (mut table, it) = (Producers::default(), sequence(1, 1, None));
+        let claim = |table: &mut Producers, (topic, key, payload)| {
+            let tried =
+                (Number::new("ada", &it), Check::new(TopicId([topic; 16]), key, &[payload]));
+            table.claim(START, tried, &it, |_| Ok(START.wall)).is_ok()
+        };
+        assert!(claim(&mut table, (1, None, 1)));
+        for mut table in [restarted(&table.take_unsaved()), table] {
+            let tries = [(1, None, 2), (2, None, 1), (1, Some(KeyId([1; 8])), 1), (1, None, 1)];
+            assert_eq!(tries.map(|it| claim(&mut table, it)), [false, false, false, true]);
+        }
+    }
+
+    #[test]
     fn a_wild_time_is_given_up_only_if_no_try_has_left() {
         let (first, wild) = (sequence(1, 1, None), START.wall + HOUR);
         for (taken_back, expected) in [(1, wild), (2, START.wall)] {
@@ -307,7 +352,7 @@ mod tests {
         let claim_after = |table: &mut Producers, time: Duration| {
             let now = Now { instant: START.instant + time, wall: START.wall + time };
             table.expire(now.instant);
-            table.claim(now, number, &first, |_| Ok(now.wall)).unwrap().sent_at
+            table.claim(now, (number, Check(0)), &first, |_| Ok(now.wall)).unwrap().sent_at
         };
         let unsent = claim_after(&mut table, Duration::ZERO);
         table.take_back(number, unsent);

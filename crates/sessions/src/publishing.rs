@@ -2,25 +2,27 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Now, Record, Stamp, Topic, TopicId};
+use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Now, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal, invalid};
-use foldhash::HashSet;
-use mesh::{Call, Command};
+use foldhash::{HashMap, HashSet};
+use mesh::Call;
 use users::Kind;
 
 use super::charges::Charge;
 use super::key_log::Outgoing;
 use super::key_table::KeyId;
-use super::producers::Number;
+use super::producers::{Check, Number};
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
 use super::{Service, clock, refused, too_large};
 
 const MAX_KEY: usize = 255;
-/// A session remembers of so many topics that its client is behind.
-const MAX_BEHIND: usize = 256;
+/// What is left of a request's time beside its publish.
+const SEARCH_PATIENCE: Duration = Duration::from_millis(1500);
+/// A session remembers so many topics, for each of its checks of first tries.
+const MAX_TOPICS: usize = 256;
 
 /// Who chooses a message's time.
 #[derive(Clone, Copy)]
@@ -41,7 +43,7 @@ struct Dating {
     sent_at: Stamp,
     salt: u32,
     number: Option<Number>,
-    kind: fn(Record) -> Command,
+    was_tried: bool,
 }
 
 /// Those that wait for the session's flush.
@@ -53,6 +55,10 @@ pub(super) struct Publishes {
     behind_disk: Arc<()>,
     /// A first try was refused for its stamp there. So are those behind it, until it comes again.
     behind: HashSet<TopicId>,
+    /// The time of the latest that has been acknowledged in each topic.
+    receipts: HashMap<TopicId, Stamp>,
+    /// That of the latest which was refused. It may come again as a first try, and keeps its place then.
+    refused: Stamp,
 }
 
 /// They will share a signature.
@@ -63,40 +69,56 @@ struct Unsigned {
 }
 
 impl Publishes {
+    pub(super) fn on_acknowledged(&mut self, topic: TopicId, sent_at: Stamp) {
+        if self.receipts.len() == 2 * MAX_TOPICS {
+            let mut times = Vec::from_iter(self.receipts.values().copied());
+            let middle = *times.select_nth_unstable(MAX_TOPICS).1;
+            self.receipts.retain(|_, it| *it > middle);
+        }
+        let latest = self.receipts.entry(topic).or_default();
+        *latest = sent_at.max(*latest);
+    }
+
+    pub(super) fn on_refused(&mut self, sent_at: Stamp) {
+        self.refused = self.refused.max(sent_at);
+    }
+
     fn date(
         &mut self,
         (service, user): (&Service, &str),
         now: Now,
-        topic: TopicId,
+        content @ (topic, key, payload): (TopicId, Option<KeyId>, &[u8]),
         time: Time,
     ) -> Result<Dating, Refusal> {
-        let (sent_at, salt, number, kind): (_, _, _, fn(_) -> _) = match time {
+        let (sent_at, salt, number, was_tried) = match time {
             Time::Node => {
                 let sent_at = service.stamp(now.wall, topic);
-                (sent_at, service.topics.salt(sent_at), None, Command::Publish)
+                (sent_at, service.topics.salt(sent_at), None, false)
             }
             Time::Retry(first_run) => {
                 service.keys.vouch(now, first_run)?;
-                return self.date((service, user), now, topic, Time::Node);
+                return self.date((service, user), now, content, Time::Node);
             }
             Time::FirstTry(stamp) => {
                 let sent_at = self.check(service, now.wall, topic, stamp, true)?;
-                (sent_at, stamp.salt, None, Command::PublishInTurn)
+                (sent_at, stamp.salt, None, false)
             }
-            // It may have come before, in an earlier run too.
             Time::Stamp(stamp) => {
                 let sent_at = self.check(service, now.wall, topic, stamp, false)?;
-                (sent_at, stamp.salt, None, Command::Retry)
+                (sent_at, stamp.salt, None, service.hub.shown.is_from_earlier_run(topic, sent_at))
             }
             Time::Numbered(sequence) => {
                 let number = Number::new(user, &sequence);
                 let time = |after: Stamp| service.stamp(now.wall, topic).max(Stamp(after.0 + 1));
-                let claim = service.keys.claim_number(now, (number, &sequence), time)?;
-                let kind = if claim.is_retry { Command::Retry } else { Command::PublishInTurn };
-                (claim.sent_at, number.salt(), Some(number), kind)
+                let claim = service.keys.claim_number(
+                    now,
+                    (number, &sequence, Check::new(topic, key, payload)),
+                    time,
+                )?;
+                (claim.sent_at, number.salt(), Some(number), claim.is_retry)
             }
         };
-        Ok(Dating { sent_at, salt, number, kind })
+        Ok(Dating { sent_at, salt, number, was_tried })
     }
 
     /// A client's stamp is never changed, or a retry would be another message.
@@ -111,10 +133,15 @@ impl Publishes {
         let shown = &service.hub.shown;
         let latest = shown.time(now, topic);
         let sent_at = clock::check(Stamp(stamp.sent_at), now, latest)?;
+        let receipt = self.receipts.get(&topic).filter(|it| **it - now <= clock::MAX_AHEAD);
+        let is_early = sent_at > self.refused && receipt > Some(&sent_at);
         if !is_first_try {
             self.behind.remove(&topic);
-        } else if self.behind.contains(&topic) || shown.has_receipt_from(now, topic, sent_at) {
-            if self.behind.len() == MAX_BEHIND {
+        } else if is_early
+            || self.behind.contains(&topic)
+            || shown.has_receipt_from(now, topic, sent_at)
+        {
+            if self.behind.len() == MAX_TOPICS {
                 self.behind.clear();
             }
             self.behind.insert(topic);
@@ -201,7 +228,7 @@ impl Session {
                     record,
                     key: None,
                     is_numbered: false,
-                    kind: Command::Publish,
+                    was_tried: false,
                 });
             }
         }
@@ -215,33 +242,57 @@ impl Session {
         time: Time,
         payload: &[u8],
     ) -> Result<Key, Refusal> {
+        self.publish_alone(tag, name, time, payload).inspect_err(|it| self.on_unsent(time, it))
+    }
+
+    fn on_unsent(&mut self, time: Time, refusal: &Refusal) {
+        if let (Time::FirstTry(stamp), true) = (time, refusal.code.is_temporary()) {
+            self.publishes.on_refused(Stamp(stamp.sent_at));
+        }
+    }
+
+    fn publish_alone(
+        &mut self,
+        tag: Tag,
+        name: &str,
+        time: Time,
+        payload: &[u8],
+    ) -> Result<Key, Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (topic_id, cost) = (topic.id(), REQUEST_COST + payload.len());
         // One that has no room must get no time, or those that follow it would be sent first.
         let call = self.begin(now, cost, awaited(tag, topic_id, Key::MIN, None, None))?;
         let sender = (&*self.service, &*self.user.key);
-        let sealed = self.publishes.date(sender, clock::now(), topic_id, time).and_then(|it| {
-            Ok((
-                it,
-                self.service.topics.seal_alone(topic, self.draft(it.sent_at, it.salt, payload))?,
-            ))
-        });
-        let (Dating { number, kind, .. }, record) =
+        let sealed = self
+            .publishes
+            .date(sender, clock::now(), (topic_id, None, payload), time)
+            .and_then(|it| {
+                Ok((
+                    it,
+                    self.service
+                        .topics
+                        .seal_alone(topic, self.draft(it.sent_at, it.salt, payload))?,
+                ))
+            });
+        let (Dating { number, was_tried, .. }, record) =
             sealed.inspect_err(|_| _ = self.finish(call.number))?;
         let message = record.key();
         *self.wait_of(call.number).expect("it has just begun") =
             awaited(tag, topic_id, message, None, number);
-        self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
+        let repeatable = (!matches!(time, Time::Node)).then_some(message);
+        let was_tried = self.charge(call.number, repeatable, payload.len()) || was_tried;
         let is_numbered = number.is_some();
-        self.publishes.signed.push(Outgoing { call, record, key: None, is_numbered, kind });
+        self.publishes.signed.push(Outgoing { call, record, key: None, is_numbered, was_tried });
         Ok(message)
     }
 
     /// A publish that is the same message as any other with this user, topic and `key`.
     /// If the key is new, `time` counts.
     pub fn publish_once(&mut self, tag: Tag, topic: &str, key: &[u8], time: Time, payload: &[u8]) {
-        self.publish_with_key(tag, topic, key, time, payload)
-            .unwrap_or_else(|refusal| self.refuse(tag, refusal.unsent()));
+        if let Err(refusal) = self.publish_with_key(tag, topic, key, time, payload) {
+            self.on_unsent(time, &refusal);
+            self.refuse(tag, refusal.unsent());
+        }
     }
 
     fn publish_with_key(
@@ -257,15 +308,26 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.key, topic.id(), key);
-        let (mut number, mut kind): (_, fn(_) -> _) = (None, Command::Retry);
+        let (mut number, mut was_tried) = (None, false);
+        let service = self.service.clone();
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| {
-            let dating =
-                self.publishes.date((&self.service, &self.user.key), now, topic.id(), time)?;
-            (number, kind) = (dating.number, dating.kind);
+            if let Time::Node = time
+                && let Some(sent_at) = self.time_before_loss(&topic, key, payload)?
+            {
+                was_tried = true;
+                return Ok(sent_at);
+            }
+            let dating = self.publishes.date(
+                (&self.service, &self.user.key),
+                now,
+                (topic.id(), Some(key), payload),
+                time,
+            )?;
+            (number, was_tried) = (dating.number, dating.was_tried);
             Ok(dating.sent_at)
         };
-        let known = self.service.keys.claim(key, payload, time)?;
+        let known = service.keys.claim(key, payload, time)?;
         let draft = self.draft(known.sent_at, key.salt(), payload);
         let record = self.service.topics.seal_alone(topic, draft)?;
         if let Some(copies) = &known.copies {
@@ -280,9 +342,36 @@ impl Session {
             record,
             key: Some((key, known.digest)),
             is_numbered: number.is_some(),
-            kind,
+            was_tried: was_tried || known.has_left,
         });
         Ok(())
+    }
+
+    /// The time of the message that `key` has named, if that is stored and the key was lost.
+    fn time_before_loss(
+        &self,
+        topic: &Topic,
+        key: KeyId,
+        payload: &[u8],
+    ) -> Result<Option<Stamp>, Refusal> {
+        let is_named = |it: &Key| {
+            let draft = self.draft(it.sent_at, key.salt(), payload);
+            self.service
+                .topics
+                .seal_alone(topic.clone(), draft)
+                .is_ok_and(|record| record.key() == *it)
+        };
+        let sent = self.service.sent_before_loss(topic, &self.user.name, payload)?;
+        Ok(sent.into_iter().find(is_named).map(|it| it.sent_at))
+    }
+
+    /// Spares a publish with a key its refusal while the node searches the topic for lost ones, if that is quick.
+    pub async fn await_keys(&self, name: &str) {
+        if self.permit(name, Kind::Publish).is_ok()
+            && let Ok(topic) = self.topic(name)
+        {
+            _ = tokio::time::timeout(SEARCH_PATIENCE, self.service.await_search(&topic)).await;
+        }
     }
 
     fn admit_publish(&mut self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {

@@ -37,6 +37,8 @@ pub type Extent = BTreeMap<(Duration, Stamp), u64>;
 /// Keeps the list for the next run. If it cannot, that costs only refusals.
 pub struct Note {
     pub runs: Runs,
+    /// The log lacks something that the last run wrote.
+    pub shows_loss: bool,
     extent: Extent,
     path: Option<PathBuf>,
     file: Option<File>,
@@ -53,20 +55,21 @@ impl Runs {
 }
 
 impl Note {
-    /// Begins a run on the log in `folder`, which has this `extent`. Files from before `since` are too old to matter.
-    pub fn begin(folder: &Path, node: NodeId, extent: Extent, since: Duration) -> Self {
+    /// Begins a run on the log in `folder`, which has this `extent`, and had that of the `removed` files too.
+    pub fn begin(folder: &Path, node: NodeId, extent: Extent, removed: &Extent) -> Self {
         let path = path(folder, node);
         let earlier = path.as_ref().and_then(|path| {
             let ((runs, noted), _): ((Vec<u64>, Extent), _) =
                 codec::decode_prefix(&memory::take(path)?).ok()?;
-            let mut noted = noted.range((since, Stamp(0))..);
-            noted.all(|(file, count)| extent.get(file) >= Some(count)).then_some(runs)
+            let has = |(file, count)| extent.get(file).or(removed.get(file)) >= Some(count);
+            Some(noted.iter().all(has).then_some(runs))
         });
+        let (shows_loss, earlier) = (earlier == Some(None), earlier.flatten());
         // JavaScript's numbers hold it.
         let own = RandomState::new().hash_one(0) >> 11;
         let runs = [own].into_iter().chain(earlier.into_iter().flatten()).take(MAX_KEPT);
         let runs = Runs { all: runs.collect(), began: clock::now().instant };
-        let mut note = Self { runs, extent, path, file: None };
+        let mut note = Self { runs, shows_loss, extent, path, file: None };
         if let Err(error) = note.write() {
             tracing::warn!(%error, "after a restart, some retries from this run will be refused");
         }
@@ -116,12 +119,12 @@ mod tests {
     }
 
     /// Whether a run that wrote two files counts after `then`, at a start that finds these `counts`.
-    fn counts(then: impl FnOnce(&Path), counts: &[u64], since: Duration) -> bool {
+    fn counts(then: impl FnOnce(&Path), counts: &[u64], removed: &[u64]) -> bool {
         let folder = tempfile::tempdir().unwrap();
-        let mut note = Note::begin(folder.path(), NODE, extent(&[1]), Duration::ZERO);
+        let mut note = Note::begin(folder.path(), NODE, extent(&[1]), &Extent::new());
         note.change(|it| *it = extent(&[2, 3]));
         then(note.path.as_ref().unwrap());
-        let start = || Note::begin(folder.path(), NODE, extent(counts), since);
+        let start = || Note::begin(folder.path(), NODE, extent(counts), &extent(removed));
         let [next, later] =
             [start(), start()].map(|it| it.runs.has(it.runs.began, note.runs.own()));
         assert_eq!(next, later);
@@ -131,18 +134,18 @@ mod tests {
 
     #[test]
     fn a_run_counts_only_if_the_log_has_all_that_it_wrote() {
-        assert!(counts(|_| {}, &[2, 3], Duration::ZERO));
-        assert!(counts(|_| {}, &[2, 4, 1], Duration::ZERO));
-        assert!(counts(|_| {}, &[], Duration::MAX));
+        assert!(counts(|_| {}, &[2, 3], &[]));
+        assert!(counts(|_| {}, &[2, 4, 1], &[]));
+        assert!(counts(|_| {}, &[], &[2, 3]));
         for restored in [&[][..], &[2], &[2, 2], &[1, 3]] {
-            assert!(!counts(|_| {}, restored, Duration::ZERO), "{restored:?}");
+            assert!(!counts(|_| {}, restored, &[]), "{restored:?}");
         }
     }
 
     #[test]
     fn an_unknown_run_counts_only_while_the_log_is_whole_since_before_any_first_try() {
         let folder = tempfile::tempdir().unwrap();
-        let start = |count| Note::begin(folder.path(), NODE, extent(&[count]), Duration::ZERO);
+        let start = |count| Note::begin(folder.path(), NODE, extent(&[count]), &Extent::new());
         let counts = |note: &Note, age| note.runs.has(note.runs.began + age, UNKNOWN);
         let mut first = start(2);
         first.tick(first.runs.began + RETRY_WINDOW);
@@ -154,6 +157,6 @@ mod tests {
 
     #[test]
     fn no_run_counts_once_the_machine_has_restarted() {
-        assert!(!counts(|note| fs::remove_file(note).unwrap(), &[2, 3], Duration::ZERO));
+        assert!(!counts(|note| fs::remove_file(note).unwrap(), &[2, 3], &[]));
     }
 }

@@ -488,8 +488,12 @@ impl Session {
         // A call that was given up on is no longer pending.
         let Some(wait) = self.finish(number) else { return };
         match (wait, reply) {
-            (Wait::Publish { tag, message, key, charge, .. }, Reply::Published(Ok(receipt))) => {
+            (
+                Wait::Publish { tag, topic, message, key, charge, .. },
+                Reply::Published(Ok(receipt)),
+            ) => {
                 self.on_acknowledged(charge);
+                self.publishes.on_acknowledged(topic, message.sent_at);
                 if let Some(key) = key {
                     self.service.keys.acknowledge(key, message.sent_at, &receipt.copies);
                 }
@@ -502,7 +506,11 @@ impl Session {
 
     pub(super) fn fail(&mut self, number: u64, refusal: Refusal) {
         let tag = match self.finish(number) {
-            Some(Wait::Publish { tag, .. } | Wait::History { tag, .. }) => Some(tag),
+            Some(Wait::Publish { tag, message, .. }) => {
+                self.publishes.on_refused(message.sent_at);
+                Some(tag)
+            }
+            Some(Wait::History { tag, .. }) => Some(tag),
             Some(Wait::Subscription) | None => self.end_subscription(number),
         };
         if let Some(tag) = tag {

@@ -45,6 +45,7 @@ async fn send(mut session: Session, uri: Uri, headers: HeaderMap, body: Body) ->
     match (keys.next(), keys.next()) {
         (None, _) => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
         (Some(key), None) => {
+            session.await_keys(topic).await;
             session.publish_once(ONLY, topic, key.as_bytes(), time(&headers)?, payload)
         }
         (Some(_), Some(_)) => return Err(invalid("send one Idempotency-Key").into()),

@@ -137,7 +137,7 @@ impl Core {
             Command::History { topic, start, limit, .. } if is_spared(topic.id()) => {
                 Reply::Page(Ok(self.log(topic.id()).page(&topic, start, limit).into()))
             }
-            Command::Publish(record) | Command::PublishInTurn(record) | Command::Retry(record) => {
+            Command::Publish(record) | Command::PublishAs(_, record) | Command::Retry(record) => {
                 let verdict = self.publish_refusal.map_or(verdict, Err);
                 self.publishes += 1;
                 if self.black_hole == Some(record.topic()) {
@@ -458,6 +458,7 @@ impl Node {
             home: self.home.path().into(),
             data: self.home.path().join("data"),
             is_throwaway: false,
+            has_run_before: false,
             wake: Box::new(move || _ = wake.send(true)),
             traffic: Box::new(|| [("wire_bytes_sent".into(), 0)].into()),
         };

@@ -247,6 +247,26 @@ async fn no_first_try_passes_one_that_was_behind() {
 }
 
 #[tokio::test]
+async fn a_first_try_stands_before_no_receipt_of_its_connection_unless_it_was_refused_earlier() {
+    let node = Node::start();
+    let mut socket = Socket::connect(&node, TOKEN, "ledgerpost.v1.json", "").await;
+    let now = socket.next().await["now"].as_u64().unwrap();
+    let mut ask = async |ago_s: u64| {
+        let mut request = json!({"type": "publish", "tag": 1, "topic": "a", "text": "!"});
+        request["stamp"] = json!({"sent_at": now - ago_s * 1_000_000, "salt": 1});
+        request["first_try"] = true.into();
+        socket.ask(&request).await
+    };
+    node.core().refusal = Some(base::Refusal::Unreachable);
+    assert_eq!(ask(3).await["error"], "unavailable");
+    node.core().refusal = None;
+    for ago_s in [1, 3] {
+        assert_eq!(ask(ago_s).await["type"], "published");
+    }
+    assert!(ask(2).await["topic_time"].as_u64() >= Some(now));
+}
+
+#[tokio::test]
 async fn a_receipt_whose_time_cannot_be_saved_waits_until_that_has_passed() {
     let node = Node::start();
     std::fs::create_dir(node.home.path().join("data/topic-times")).unwrap();

@@ -117,6 +117,24 @@ async fn a_retry_with_a_key_is_refused_once_the_log_of_its_first_try_is_lost() {
 }
 
 #[tokio::test]
+async fn a_plain_retry_finds_its_message_in_history_once_its_key_is_lost() {
+    let mut node = Node::start();
+    let post = async |node: &Node, key: &str| {
+        let (status, answer) =
+            send(node.post("/v1/topics/a/messages", "!").header("idempotency-key", key)).await;
+        assert_eq!(status, 201, "{answer}");
+        answer["id"].clone()
+    };
+    let firsts = [post(&node, "1").await, post(&node, "2").await];
+    node.stop();
+    std::fs::remove_dir_all(node.home.path().join("data/idempotency")).unwrap();
+    (0..2).for_each(|_| node.restart());
+    assert_eq!([post(&node, "1").await, post(&node, "2").await], firsts);
+    post(&node, "3").await;
+    assert_eq!(history(&node).await, ["!"; 3]);
+}
+
+#[tokio::test]
 async fn a_full_table_takes_a_publish_whose_floor_frees_it() {
     let node = Node::with(|config, _| config.max_keys = 3);
     let (mut socket, _) = connect(&node).await;
@@ -142,6 +160,7 @@ async fn no_numbered_publish_leaves_until_it_and_those_before_it_are_saved() {
     assert!(first["sent_at"].as_str().unwrap() < second["sent_at"].as_str().unwrap());
 }
 
+/// It sees by itself that a client's stamp is from before its start, unless that lay ahead.
 #[tokio::test]
 async fn the_core_hears_of_every_retry_that_it_is_one_after_a_restart_too() {
     let mut node = Node::start();
@@ -149,14 +168,21 @@ async fn the_core_hears_of_every_retry_that_it_is_one_after_a_restart_too() {
     let plain = json!({"type": "publish", "tag": 1, "topic": "a", "text": "!"});
     let (mut keyed, mut stamped) = (plain.clone(), plain);
     keyed["key"] = "k".into();
-    stamped["stamp"] = json!({"sent_at": socket.next().await["now"], "salt": 1});
-    (node.core().refusal, node.core().tried) = (Some(Refusal::Unreachable), Some(true));
-    for is_first_try in [true, false] {
-        stamped["first_try"] = is_first_try.into();
-        for request in [&keyed, &stamped, &numbered(1, 1, None, None)] {
-            assert_eq!(socket.ask(request).await["error"], "unavailable");
+    let ahead = socket.next().await["now"].as_u64().unwrap() + 2_000_000;
+    stamped["stamp"] = json!({"sent_at": ahead, "salt": 1});
+    for expected in [[0, 3], [6, 9]] {
+        (node.core().refusal, node.core().tried) = (Some(Refusal::Unreachable), Some(true));
+        for retries in expected {
+            for request in [&keyed, &stamped, &numbered(1, 1, None, None)] {
+                assert_eq!(socket.ask(request).await["error"], "unavailable");
+            }
+            let has_passed = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() > ahead.into();
+            let heard = node.core().retries;
+            assert!(
+                heard == retries || has_passed && expected[0] > 0 && heard == retries - 1,
+                "{heard}"
+            );
         }
-        assert_eq!(node.core().retries, if is_first_try { 0 } else { 3 });
         node.restart();
         socket = connect(&node).await.0;
     }

@@ -37,7 +37,7 @@ pub enum Shelf {
     /// The rest of the key is a topic's id.
     Watchers = b'w',
     Bells = b'b',
-    /// Only release 0.4.0 wrote these, and a start removes them.
+    /// Only earlier releases wrote these two, and a start removes them.
     Voided = b'v',
     Senders = b's',
 }

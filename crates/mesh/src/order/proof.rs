@@ -163,7 +163,9 @@ impl Reading {
                 Kind::Look(page, look, first.message.key, key)
             }
             None if stream.is_live => {
-                let settled = held.unclear().map(|it| it.settled).filter(|at| *at <= now);
+                let unnamed = held.iter().filter(|it| Name::before(&it.message).is_none());
+                let settled =
+                    held.unclear().chain(unnamed).map(|it| it.settled).filter(|at| *at <= now);
                 let through = settled.max().unwrap_or(now);
                 shared.actions.push_back(Action::Command(stream.call, Command::Confirm(through)));
                 Kind::Confirm(through)

@@ -1,0 +1,127 @@
+//! Finds the messages whose keys were lost with the data folder, or a restore has taken back.
+//!
+//! A key gives its message the salt, so only the time is lost. For as long as such a key may be retried, a
+//! topic takes no unknown key until its history has been read back over that time.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use base::{Key, Now, Stamp, Topic, TopicId};
+use client::{Code, Refusal};
+use foldhash::HashMap;
+use mesh::{Command, Cursor, MAX_PAGE, MAX_PAGE_BYTES, Reply, Start};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use super::clock::{self, MAX_AHEAD, RETRY_WINDOW};
+use super::key_table::{Digest, digest};
+use super::{Service, refused};
+
+/// Of a user's messages with one payload, only the last so many are found. Each costs a signature.
+const MAX_ALIKE: usize = 64;
+/// The topics that are read at once, and in all. Further ones are not searched, so no user can stop others' keys.
+const MAX_SEARCHES: (usize, usize) = (64, 1 << 16);
+/// It lies among the keys until a run has outlasted the lost ones.
+const MARK: &str = "lost";
+
+/// This node's messages by their senders and payloads, newest first.
+type Sent = HashMap<(String, Digest), Vec<Key>>;
+type Search = watch::Receiver<Option<Result<Arc<Sent>, Refusal>>>;
+
+pub struct LostKeys {
+    /// When this run began, if it lacks keys.
+    began: Option<Now>,
+    searches: Mutex<HashMap<TopicId, Search>>,
+    turns: Semaphore,
+}
+
+impl LostKeys {
+    pub fn new(began: Option<Now>) -> Self {
+        Self { began, searches: Mutex::default(), turns: Semaphore::new(MAX_SEARCHES.0) }
+    }
+
+    /// For the log in `folder`, of which this start may have found that it `is_lost`.
+    pub fn open(now: Now, folder: &Path, is_lost: bool) -> Self {
+        let mark = folder.join(MARK);
+        if is_lost && let Err(error) = durable::write_private(&mark, &[]) {
+            tracing::warn!(%error, "after a restart, lost idempotency keys will not be searched for");
+        }
+        Self::new((is_lost || mark.exists()).then_some(now))
+    }
+
+    /// Call once this run has lasted for the time of retries.
+    pub fn outlast(folder: &Path) {
+        _ = fs::remove_file(folder.join(MARK));
+    }
+}
+
+impl Service {
+    /// That of `topic`, while it needs one. One that has failed begins again.
+    fn search(self: &Arc<Self>, topic: &Topic) -> Option<Search> {
+        let began = self.keys.lost.began?;
+        let mut searches = self.keys.lost.searches.lock();
+        if is_over(began) {
+            *searches = HashMap::default();
+            return None;
+        }
+        if searches.len() >= MAX_SEARCHES.1 && !searches.contains_key(&topic.id()) {
+            return None;
+        }
+        let is_sound = |it: &&Search| !matches!(*it.borrow(), Some(Err(_)));
+        searches.get(&topic.id()).filter(is_sound).cloned().or_else(|| {
+            let ((outcome, search), service) = (watch::channel(None), self.clone());
+            searches.insert(topic.id(), search.clone());
+            let topic = topic.clone();
+            tokio::spawn(async move { outcome.send(Some(service.read_sent(topic, began).await)) });
+            Some(search)
+        })
+    }
+
+    pub(super) async fn await_search(self: &Arc<Self>, topic: &Topic) {
+        if let Some(mut search) = self.search(topic) {
+            _ = search.wait_for(Option::is_some).await;
+        }
+    }
+
+    /// The messages of `sender` with this `payload` whose keys may have been lost.
+    pub(super) fn sent_before_loss(
+        self: &Arc<Self>,
+        topic: &Topic,
+        sender: &str,
+        payload: &[u8],
+    ) -> Result<Vec<Key>, Refusal> {
+        let Some(search) = self.search(topic) else { return Ok(Vec::new()) };
+        let sent = search.borrow().clone().ok_or_else(searching)??;
+        Ok(sent.get(&(sender.into(), digest(payload))).cloned().unwrap_or_default())
+    }
+
+    async fn read_sent(&self, topic: Topic, began: Now) -> Result<Arc<Sent>, Refusal> {
+        let (mut sent, oldest): (Sent, Stamp) = (Sent::default(), began.wall - RETRY_WINDOW);
+        let _turn = self.keys.lost.turns.acquire().await;
+        let mut next = Some(Cursor::at(topic.id(), Key::first_at(began.wall + MAX_AHEAD)));
+        while let Some(before) = next.filter(|_| !is_over(began)) {
+            let (topic, start) = (topic.clone(), Start::Before(before));
+            let (limit, max_bytes) = (MAX_PAGE, MAX_PAGE_BYTES / 4);
+            let read = Command::History { topic, start, limit, max_bytes, partial: false };
+            let Reply::Page(page) = self.call(read).await? else { return Err(searching()) };
+            let page = page.map_err(refused)?;
+            for own in page.messages.iter().rev().filter(|it| it.origin == self.id) {
+                let alike = sent.entry((own.sender.clone(), digest(&own.payload))).or_default();
+                alike.extend((alike.len() < MAX_ALIKE).then_some(own.key));
+            }
+            let has_reached = page.messages.first().is_some_and(|it| it.key.sent_at < oldest);
+            next = page.older.filter(|_| !has_reached);
+        }
+        Ok(sent.into())
+    }
+}
+
+fn is_over(began: Now) -> bool {
+    clock::now().instant - began.instant > RETRY_WINDOW
+}
+
+fn searching() -> Refusal {
+    let message = "this node has lost its idempotency keys, and is searching the topic for this one; retry shortly";
+    Refusal::new(Code::Unavailable, message)
+}
