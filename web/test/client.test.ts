@@ -123,21 +123,6 @@ test("a retry after a sleep of eleven minutes is unconfirmed, and makes no secon
   assert.deepEqual(await stored("lapsed"), ["answer lost"]);
 });
 
-test("through a node of 0.4.0, publishes are stored once and in order", async (t) => {
-  const parse = JSON.parse;
-  t.mock.method(JSON, "parse", (text: string): unknown => parse(text.replace(/,"run":\d+/, "")));
-  const proxy = await startProxy(t, relay);
-  const client = await cluster.connect(proxy);
-  const send = t.mock.method(WebSocket.prototype, "send");
-  proxy.dropsAnswers = true;
-  const all = Promise.all(numbered(5).map((text) => client.publish("older", text)));
-  await eventually(async () => assert.deepEqual(await stored("older"), numbered(1)));
-  proxy.reset();
-  await all;
-  assert.deepEqual(await stored("older"), numbered(5));
-  assert(send.mock.calls.every((it) => !(it.arguments[0] as string).includes("sequence")));
-});
-
 test("a publish that the end of its connection overtakes is not called refused", async (t) => {
   const ends = {
     closed: (client: Client) => client.close(),

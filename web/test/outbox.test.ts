@@ -42,7 +42,7 @@ function scripted(pass: (make: () => Try, take: (it: Try) => void) => Promise<vo
   };
   const outbox = new Outbox(link as unknown as Link, new Producer(), "topic", () => undefined);
   const history = () => [...stored].sort(([a], [b]) => a - b).map(([, text]) => text);
-  return { outbox, history, node };
+  return { outbox, history, node, link };
 }
 
 function saving(): PublishOptions {
@@ -133,7 +133,6 @@ test("a stamp that is behind an acknowledged message is renewed, though an outag
   assert.deepEqual([history(), sentAt], [["1"], acknowledged + 1]);
 });
 
-// The greetings of a node of 0.4.0 do not follow the topic's time.
 test("messages that are behind an acknowledged one are stamped after it, in their order", async () => {
   const [acknowledged, leads] = [2e9, new Array<string>()];
   const { outbox } = scripted(async (make, take) => {
@@ -170,4 +169,23 @@ test("when patience ends, only a message that has left is unconfirmed", async ()
   const fails = (code: string) =>
     assert.rejects(outbox.publish("", performance.now() + 100, {}), { code, temporary: true });
   await Promise.all([fails("unconfirmed"), fails("disconnected")]);
+});
+
+test("a key that one node may have stored goes to no sibling, in a later call either", async () => {
+  const failures = [disconnected(), unsent(disconnected())];
+  const { outbox, history, link } = scripted(async (make, take) => {
+    const request = make();
+    await setImmediate();
+    if (failures.length > 0) throw failures.shift()!;
+    take(request);
+  });
+  const publish = (key: string) => outbox.publish(key, 0, { key });
+  await assert.rejects(publish("doubtful"), { code: "unconfirmed" });
+  await assert.rejects(publish("unsent"), wasUnsent);
+  await publish("stored");
+  link.identity.node = "two";
+  for (const key of ["doubtful", "stored"])
+    await assert.rejects(publish(key), { code: "unconfirmed" });
+  await publish("unsent");
+  assert.deepEqual(history(), ["stored", "unsent"]);
 });

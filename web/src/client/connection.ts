@@ -80,7 +80,7 @@ export class Connection {
   readonly closed: Promise<LedgerpostError>;
   /** That reason, once there is one. */
   failure?: LedgerpostError;
-  /** Names this run of the node, if that takes numbered publishes. */
+  /** Names this run of the node, once that has greeted. */
   run?: number;
   private readonly socket: WebSocket;
   private readonly requests = new Map<number, Answers>();

@@ -4,7 +4,7 @@
 // sent at once, until one fails. Then the oldest is retried alone, and each success lets one more go at a time.
 //
 // One whose caller saves its stamp asks the node for that, and needs no number. It asks again for each try,
-// until it or a later one may be stored. Through a node of 0.4.0, the others have keys and go one at a time.
+// until it or a later one may be stored.
 
 import { isTemporary, leavesDoubt, LedgerpostError, unconfirmed, unsent } from "./error.ts";
 import type { Link } from "./link.ts";
@@ -12,6 +12,7 @@ import type { Receipt, Stamp } from "./types.ts";
 
 /** A node knows a publish for 10 minutes, and this leaves one for the way there. */
 const LONGEST_RETRY_MS = 9 * 60_000;
+const KEY_LIFE_MS = 10 * 60_000;
 /** A refusal does not say whether the stamp was at fault, so this many new ones are tried. */
 const MAX_NEW_STAMPS = 2;
 const TOO_LATE = "it is too late to retry";
@@ -55,12 +56,14 @@ interface Item extends PublishOptions {
   reject: (reason: unknown) => void;
 }
 
-/** The numbers of one client's publishes, in all topics. */
+/** The numbers and keys of one client's publishes, in all topics. */
 export class Producer {
   readonly id = Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
   /** Those that may still be sent, lowest first. */
   readonly open = new Set<number>();
   private last = 0;
+  /** The last try that may have stored each topic's key, oldest first. No sibling knows of it. */
+  private readonly keys = new Map<string, Try>();
 
   take(): number {
     this.open.add(++this.last);
@@ -69,6 +72,22 @@ export class Producer {
 
   get floor(): number {
     return this.open.values().next().value ?? this.last;
+  }
+
+  lastTry(topic: string, key?: string): Try | undefined {
+    const last = key === undefined ? undefined : this.keys.get(JSON.stringify([topic, key]));
+    return last && age(last) <= KEY_LIFE_MS ? last : undefined;
+  }
+
+  noteTry(topic: string, key: string | undefined, sent: Try | undefined): void {
+    if (key === undefined || !sent) return;
+    const [name, run] = [JSON.stringify([topic, key]), (this.lastTry(topic, key) ?? sent).run];
+    this.keys.delete(name);
+    this.keys.set(name, { ...sent, run });
+    for (const [oldest, last] of this.keys) {
+      if (age(last) <= KEY_LIFE_MS) break;
+      this.keys.delete(oldest);
+    }
   }
 }
 
@@ -81,7 +100,7 @@ export class Outbox {
   private window = Infinity;
   /** The last item that may be stored. */
   private passed = 0;
-  /** The last time that followed a `topicTime`. A node of 0.4.0 tells several items the same. */
+  /** The last time that followed a `topicTime`. Several items may be told the same. */
   private followed = 0;
   private trouble?: LedgerpostError;
   private failures = 0;
@@ -121,15 +140,8 @@ export class Outbox {
 
   private hasRoomFor(item: Item): boolean {
     const [first] = this.inFlight;
-    const kind = this.kindOf(item);
-    const canShare = !first || (kind !== "key" && kind === this.kindOf(first));
+    const canShare = !first || hasStamp(item) === hasStamp(first);
     return canShare && this.inFlight.length < this.window;
-  }
-
-  /** What makes its tries one message, and keeps it in order with others of its kind. */
-  private kindOf({ onStamp, savedStamp, doubt }: Item) {
-    if (onStamp ?? savedStamp) return "stamp";
-    return (doubt ?? this.link).run === undefined ? "key" : "number";
   }
 
   private async send(item: Item): Promise<void> {
@@ -137,19 +149,21 @@ export class Outbox {
     this.inFlight.push(item);
     let sent: Try | undefined;
     try {
-      if (!item.doubt && this.kindOf(item) === "stamp") await this.stamp(item);
+      if (!item.doubt && hasStamp(item)) await this.stamp(item);
       const receipt = await this.link.attempt<Receipt>(() => {
         item.signal?.throwIfAborted();
         const request = this.request(item, after);
         sent = this.now();
         return request;
       });
+      this.producer.noteTry(this.topic, item.key, sent);
       item.resolve(receipt);
       this.passed = Math.max(this.passed, item.number);
       if (this.window > 0)
         [this.window, this.failures, this.trouble] = [this.window + 1, 0, undefined];
     } catch (error) {
       if (isTemporary(error) && leavesDoubt(error)) item.doubt ??= sent;
+      if (item.doubt) this.producer.noteTry(this.topic, item.key, sent);
       if (item.doubt) this.passed = Math.max(this.passed, item.number);
       this.onFailure(item, error);
     }
@@ -184,9 +198,11 @@ export class Outbox {
   }
 
   private request(item: Item, after?: number) {
+    const { node } = this.link.identity;
+    const earlier = this.producer.lastTry(this.topic, item.key);
+    if (earlier && earlier.node !== node) item.doubt = earlier;
     const { base64, stamp, doubt, number } = item;
     const publish = { type: "publish", topic: this.topic, base64, key: item.key };
-    const { node } = this.link.identity;
     if (doubt && doubt.node !== node) throw new LedgerpostError("invalid", MOVED);
     if (stamp && !doubt && stamp.node !== node) throw unsent(outOfTurn());
     if (stamp) {
@@ -195,11 +211,8 @@ export class Outbox {
     }
     if (doubt && age(doubt) > LONGEST_RETRY_MS) throw new LedgerpostError("invalid", TOO_LATE);
     const { id: producer, floor } = this.producer;
-    if (this.kindOf(item) === "number")
-      return { ...publish, sequence: { producer, number, floor, after, first_run: doubt?.run } };
-    // The connection has changed since it was let go.
-    if (this.inFlight[0] !== item || this.window === 0) throw unsent(outOfTurn());
-    return { ...publish, key: (item.key ??= `${producer}/${number}`) };
+    const first_run = (earlier ?? doubt)?.run;
+    return { ...publish, sequence: { producer, number, floor, after, first_run } };
   }
 
   private now(): Try {
@@ -272,6 +285,9 @@ function earlierStamp({ savedStamp, stamp }: Item): Stamp | undefined {
   const saved = savedStamp?.();
   return saved?.salt === stamp?.salt ? undefined : saved;
 }
+
+/** Others have numbers. Each kind keeps its order only among its own. */
+const hasStamp = ({ onStamp, savedStamp }: Item) => !!(onStamp ?? savedStamp);
 
 const needsStamp = (item: Item) => !item.stamp || !!item.isStampStale || !!item.topicTime;
 
