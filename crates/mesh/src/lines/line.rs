@@ -134,6 +134,10 @@ impl Line {
         self.tried = Some(this);
     }
 
+    pub fn may_have_had(&self, key: Key) -> bool {
+        Some(key) <= self.greatest
+    }
+
     pub fn came(&self, number: Number) -> Instant {
         self.open[&number].came
     }

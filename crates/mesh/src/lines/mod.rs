@@ -82,6 +82,9 @@ impl Lines {
         let is_older = self.restarted.is_some_and(|at| now.wall - key.sent_at > now.instant - at);
         let noted = self.failures.get((name.0, key));
         let failure = noted.or(self.failures.unnoted(now, key).filter(|_| was_tried || is_older));
+        let line = self.lines.entry(name).or_default();
+        // On another connection, a retry can overtake its first try.
+        let was_tried = was_tried && (failure.is_some() || line.may_have_had(key));
         let past = match is_older {
             _ if was_tried || noted.is_some() => Past::Tried(failure.and_then(|it| it.round)),
             true => Past::Unknown,
@@ -89,7 +92,6 @@ impl Lines {
         };
         self.number += 1;
         let (now, number) = (now.instant, self.number);
-        let line = self.lines.entry(name).or_default();
         line.add((now, self.restarted), (number, key), past);
         let due = failure.map(Failure::retry_due).filter(|it| *it > now);
         if let Some(due) = due {

@@ -143,6 +143,15 @@ fn tries_that_meet_share_one_place_and_one_answer() {
 }
 
 #[test]
+fn a_retry_that_overtakes_its_first_try_stands_for_all_as_that_would() {
+    let mut rig = Rig::new(false);
+    rig.wait(20 * SECOND);
+    rig.publish(19, false, true);
+    rig.publish(20, true, true);
+    assert_eq!(rig.publish(21, false, true), after(Some(20), JUST_ANSWERED));
+}
+
+#[test]
 fn for_a_minute_after_a_restart_a_first_message_follows_an_unknown_one() {
     for (uptime, is_named) in [(3 * SECOND, true), (NAMED, false)] {
         let mut rig = Rig::new(true);
