@@ -1,0 +1,19 @@
+# A plain retry was a second message once its key was lost
+
+**Found by** a model tester (`plain_retry_doubles_after_lost_folder`). It had been a known limit.
+
+**Cause.** Only the data folder had the key's time, and without `Ledgerpost-First-Run` nothing says that a publish is a retry.
+
+**Fix.** A key gives its message the salt, so history has all the rest. For ten minutes after a start that finds keys lost, a topic's first unknown key has its last ten minutes read.
+A message of the same user and payload is sealed again with the key's salt, and is the key's if the id is the same. An HTTP publish waits 1.5 s for that read, and others get `503` until it ends.
+
+| when to search | verdict |
+|---|---|
+| After every start that cannot vouch for the last run | On paper. Each reboot would read every topic, and need four keepers for a keyed publish. |
+| **When the folder of keys is gone though the node has run, or the note in memory shows a gap** | Only after a loss. A file in the folder keeps that over further restarts. |
+
+**Tests.** The case, and `a_plain_retry_finds_its_message…`.
+
+**Left.** It misses a try that the four keepers which answer all lack, one behind 64 later messages with the same payload, and a restore that comes with a reboot and has older keys.
+
+**Disk and memory rolled back together.** The search would find those too, but nothing on the machine can start it: such a node cannot tell itself from one that was paused. It would have to read a topic before every new key and number, which I judged too dear and did not build.

@@ -1,0 +1,47 @@
+# Each sender has one line in each topic
+
+**Problem.** `sessions`, `Retries`, `Senders` and `Turns` each decided whether a publish was a retry and what it followed, and they disagreed. Model testers found five bugs in plain use:
+[two swaps](a-second-connection-passed-a-publish.md), [late messages and refused joiners](a-stamp-is-no-retry.md), and [a key that was sent twice](tries-that-meet-share-an-answer.md).
+
+**Design.** `mesh/src/lines/` takes every publish as it comes, before chapters and bundles. It has a row for each unanswered message, and a note for each try that failed and may have arrived.
+`sessions` adds the one fact that only it has: that an earlier try has left, by its tables of keys, numbers and tries. The envelope is made as a publish leaves, so it tells truly how long others have been open.
+
+## What the first design got wrong
+
+It was reasoned on paper. Each row is a counter-example.
+
+| on paper | against it | now |
+|---|---|---|
+| A row for each message of the last minute | 130,000 publishes a second are 8 million rows. `sessions` already has the repeatable ones. | Rows end with their answers. |
+| A stamp older than that memory is a retry | Every message of a client whose clock is a minute slow would cost an inquiry. | Only a stamp from before the start is in doubt, and only for 30 s if the stamps rise. |
+| A new message follows the last that has not failed | After 1, a failed 2, 3 and a retry of 2, message 4 must follow two messages. A reader may have had the first try's copy of 2, which does not follow 3. | It names none, as before. |
+| One flight at a time, and refusals after 4 s | One stuck publish, or one held retry, would get all of a bot's connections refused. A sender with few publishes under way would get half its rate. | A publish waits at most 2 s and then leaves. A busy sender never waits. |
+| Amendments can go | Since busy senders name open predecessors, `messages_behind_a_failed_publish_go…` failed without them. | Kept. |
+| A flight is one bundle | `a_node_that_gets_little_acknowledged_sends_small_bundles` failed. | The bundler decides. |
+
+## Who waits
+
+Waiting is not needed for order. It only spares readers the 8 s for a predecessor that fails after it was named.
+
+| rule | result |
+|---|---|
+| Nobody: `BUSY` at 0 | The simplest, and the fastest to acknowledge. By reading, a sender's last message behind a quick refusal is still 8 s late, and so are joiners. |
+| Nagle's: all wait, until eight have gathered | Built first. It made heavy senders bursty, and `a_listener_to_a_busy_topic…` failed. |
+| **Only the first seven of a burst wait** | A later message of a busy sender soon tells of the failure. One constant turns it into the first rule. |
+
+## What a model of readers found
+
+`whichever_copies_come…` draws tries, failures and stamps. It demands that a message follows all earlier ones, whichever of its tries' copies a reader gets.
+It failed twice, at seeds 2,320 and 3,342, on a rule that 0.5.0 has too: a retry named an earlier retry, whose first try had followed less. So a retry names another only if nothing came out of turn between their first tries. 500,000 seeds then passed.
+My first guess at the first failure was stamps that do not rise. That hole was real by reading, and is closed too, but it was not the cause.
+
+## Left
+
+- A sender's last message behind one that fails after 2 s, or at the end of a long burst, still waits out that one's 8 s.
+- The first new message after several retries names none, and costs about a second.
+- After a start, stamps from before it that do not rise count as retries, for up to ten minutes.
+- A stamped retry from an earlier run counts as new if it comes over 30 s after the start and has the line's greatest key. A new message can then pass an earlier such retry.
+
+## Cost
+
+COSTS
