@@ -163,9 +163,9 @@ impl Reading {
                 Kind::Look(page, look, first.message.key, key)
             }
             None if stream.is_live => {
-                let unnamed = held.iter().filter(|it| Name::before(&it.message).is_none());
-                let settled =
-                    held.unclear().chain(unnamed).map(|it| it.settled).filter(|at| *at <= now);
+                // Those behind the first of a line may need proofs too, and this one serves them all.
+                let unproven = held.iter().filter(|it| !it.is_proven);
+                let settled = unproven.map(|it| it.settled).filter(|at| *at <= now);
                 let through = settled.max().unwrap_or(now);
                 shared.actions.push_back(Action::Command(stream.call, Command::Confirm(through)));
                 Kind::Confirm(through)
