@@ -151,7 +151,11 @@ impl<P: Publishers> Errands<P> {
     }
 
     fn pass(&mut self, cx: &mut Context, number: u64) {
-        self.table[&number].stage = Stage::Counted;
+        let Entry { purpose, errand, stage, .. } = &mut *self.table[&number];
+        *stage = Stage::Counted;
+        if let (Some(calls), Work::Store(bundle)) = (purpose.calls(), &mut errand.task.work) {
+            bundle.replace(|at, record| cx.lines.renamed(cx.net.now, calls[at], record));
+        }
         self.attempt(cx, number);
     }
 

@@ -46,6 +46,8 @@ struct Try {
     followed: Option<u64>,
     /// The name of the one that has named it.
     successor: Option<u64>,
+    /// The one that it has named has failed since.
+    is_orphan: bool,
 }
 
 #[derive(Default)]
@@ -127,6 +129,7 @@ impl Line {
             round,
             followed: None,
             successor: None,
+            is_orphan: false,
         };
         self.open.insert(number, this);
         let has_paused = self.tried.is_none_or(|it| now - it.came > BUSY.1);
@@ -171,6 +174,12 @@ impl Line {
         predecessor.amendment =
             self.amendment.and_then(|it| NonZeroU64::new(it.successor ^ it.followed));
         Some(predecessor)
+    }
+
+    /// What the envelope of a try is to say now, if the one that it named has failed.
+    pub fn renamed(&self, times: Times, number: Number) -> Option<Predecessor> {
+        let nothing = Predecessor::new(None, Standing::Answered(Duration::MAX));
+        self.open[&number].is_orphan.then(|| self.predecessor(times, number).unwrap_or(nothing))
     }
 
     /// Gives the try before `number` a `successor`, if it is open and the one that was `followed`.
@@ -243,7 +252,7 @@ impl Line {
         if let Some((_, next)) =
             self.open.range_mut(number..).next().filter(|it| it.1.followed == Some(own))
         {
-            next.followed = failed.followed;
+            (next.followed, next.is_orphan) = (failed.followed, true);
         }
     }
 

@@ -144,6 +144,14 @@ impl Lines {
         Some(departures)
     }
 
+    /// `record` in a new envelope, if its predecessor has failed since it left its line. Under overload both
+    /// wait at one gate, and readers need not wait for one that has never passed it.
+    pub fn renamed(&self, now: Instant, call: Call, record: &Record) -> Option<Record> {
+        let row = &self.rows[self.under_way.get(&call).filter(|it| **it == record.key())?];
+        let predecessor = self.lines[&row.line].renamed((now, self.restarted), row.number)?;
+        record.named().and_then(|_| record.after(predecessor.into()))
+    }
+
     /// How many tries of its message have failed, if any may have arrived. It wraps.
     pub fn failed_tries(&self, call: Call) -> Option<u8> {
         Some(self.rows[self.under_way.get(&call)?].failure?.count)

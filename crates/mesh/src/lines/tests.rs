@@ -111,6 +111,19 @@ fn one_that_is_stuck_holds_up_neither_many_nor_any_for_long() {
 }
 
 #[test]
+fn one_that_has_yet_to_pass_its_gate_names_what_its_failed_predecessors_followed() {
+    let mut rig = Rig::new(false);
+    rig.publish(1, false, true);
+    (2..=4).for_each(|it| rig.add(it, false));
+    let waiting = rig.departures().pop().unwrap().record;
+    let named = [3, 2].map(|failed| {
+        rig.answer(failed, false);
+        rig.lines.renamed(rig.now.instant, call(4), &waiting).unwrap().predecessor()
+    });
+    assert_eq!(named, [after(Some(2), Standing::Open(2 * SECOND)), after(Some(1), JUST_ANSWERED)]);
+}
+
+#[test]
 fn later_messages_tell_what_the_successor_of_failed_ones_follows_until_one_is_acknowledged() {
     for failing in [[2, 3], [3, 2]] {
         let mut rig = Rig::new(false);
