@@ -17,7 +17,7 @@ It was reasoned on paper. Each row is a counter-example.
 | A new message follows the last that has not failed | After 1, a failed 2, 3 and a retry of 2, message 4 must follow two messages. A reader may have had the first try's copy of 2, which does not follow 3. | It names none, as before. |
 | One flight at a time, and refusals after 4 s | One stuck publish, or one held retry, would get all of a bot's connections refused. A sender with few publishes under way would get half its rate. | A publish waits at most 2 s and then leaves. A busy sender never waits. |
 | Amendments can go | Since busy senders name open predecessors, `messages_behind_a_failed_publish_go…` failed without them. | Kept. |
-| So can the renaming of one that waits at the gate | Without it, an overloaded stream was over a minute late in 4 seeds of 8, against 1 (`a_subscriber_goes_live_though…`). | Kept. |
+| So can the renaming of one that waits at the gate | Without it, an overloaded stream was over a minute late in 4 seeds of 8, against 1 (`a_subscriber_goes_live_though…`). | Kept. With it, and with one proof for all that have settled, 2 were. In the one that I traced, a later failure had displaced an amendment that only failed messages had carried. So a line now keeps up to 16, and tells them in turn. |
 | A flight is one bundle | `a_node_that_gets_little_acknowledged_sends_small_bundles` failed. | The bundler decides. |
 
 ## Who waits

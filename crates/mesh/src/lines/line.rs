@@ -3,7 +3,7 @@
 //! A reader that has given a message takes all that it followed for given. But it may have had any try's
 //! copy, so only a first try *stands for* all that came before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::order::{NAMED, SILENCE};
 const DATED: Duration = Duration::from_secs(24 * 3600);
 /// A sender is busy from so many tries on, until it pauses for so long.
 const BUSY: (u8, Duration) = (8, Duration::from_secs(1));
+/// One that is dropped costs readers a proof.
+const MAX_AMENDMENTS: usize = 16;
 /// A retry passes at most so many later messages that are unanswered.
 const MOST_PASSED: usize = 64;
 
@@ -48,6 +50,8 @@ struct Try {
     successor: Option<u64>,
     /// The one that it has named has failed since.
     is_orphan: bool,
+    /// The amendment in its envelope.
+    told: Option<NonZeroU64>,
 }
 
 #[derive(Default)]
@@ -74,7 +78,8 @@ pub struct Line {
     /// While a try up to this number is open, no stamp tells which are. A later one was stamped
     /// earlier, or it is a retry, which may look stored where no stream finds it.
     untold: Number,
-    amendment: Option<Amendment>,
+    /// Each try tells the next of them, until one that has told it is acknowledged.
+    amendments: VecDeque<Amendment>,
     pub has_chapters: bool,
 }
 
@@ -87,12 +92,17 @@ struct Acknowledged {
     at: Instant,
 }
 
-/// The latest [amendment](Predecessor::amendment). It is told until one after the `last` is acknowledged.
+/// An [amendment](Predecessor::amendment), by the two names that it is made of.
 #[derive(Clone, Copy)]
 struct Amendment {
     successor: u64,
     followed: u64,
-    last: Number,
+}
+
+impl Amendment {
+    fn as_told(self) -> Option<NonZeroU64> {
+        NonZeroU64::new(self.successor ^ self.followed)
+    }
 }
 
 /// The present, and when this run began, if there was an earlier one.
@@ -130,6 +140,7 @@ impl Line {
             followed: None,
             successor: None,
             is_orphan: false,
+            told: None,
         };
         self.open.insert(number, this);
         let has_paused = self.tried.is_none_or(|it| now - it.came > BUSY.1);
@@ -171,15 +182,21 @@ impl Line {
             self.link(number, followed, Some(name));
         }
         let mut predecessor = predecessor?;
-        predecessor.amendment =
-            self.amendment.and_then(|it| NonZeroU64::new(it.successor ^ it.followed));
+        if let Some(next) = self.amendments.pop_front() {
+            self.amendments.push_back(next);
+            predecessor.amendment = next.as_told();
+            self.open.entry(number).and_modify(|it| it.told = next.as_told());
+        }
         Some(predecessor)
     }
 
     /// What the envelope of a try is to say now, if the one that it named has failed.
     pub fn renamed(&self, times: Times, number: Number) -> Option<Predecessor> {
         let nothing = Predecessor::new(None, Standing::Answered(Duration::MAX));
-        self.open[&number].is_orphan.then(|| self.predecessor(times, number).unwrap_or(nothing))
+        let this = Some(&self.open[&number]).filter(|it| it.is_orphan)?;
+        let mut predecessor = self.predecessor(times, number).unwrap_or(nothing);
+        predecessor.amendment = this.told;
+        Some(predecessor)
     }
 
     /// Gives the try before `number` a `successor`, if it is open and the one that was `followed`.
@@ -232,7 +249,7 @@ impl Line {
             self.amend(number, this);
             return this.round;
         };
-        self.amendment.take_if(|it| it.last < number);
+        self.amendments.retain(|it| it.as_told() != this.told);
         let before = self.acknowledged;
         let last = before.map(|it| it.last).filter(|it| it.0 > number).unwrap_or((number, this));
         let greatest = before.map_or(this.key, |it| it.greatest.max(this.key));
@@ -243,10 +260,10 @@ impl Line {
     /// Has the successor of one that has `failed` follow what that one followed.
     fn amend(&mut self, number: Number, failed: Try) {
         let own = name(failed.key);
-        self.amendment.take_if(|it| it.successor == own);
+        self.amendments.retain(|it| it.successor != own && Some(it.successor) != failed.successor);
         if let Some((successor, followed)) = failed.successor.zip(failed.followed) {
-            let last = self.open.last_key_value().map_or(number, |it| number.max(*it.0));
-            self.amendment = Some(Amendment { successor, followed, last });
+            self.amendments.truncate(MAX_AMENDMENTS - 1);
+            self.amendments.push_back(Amendment { successor, followed });
         }
         self.link(number, failed.followed, failed.successor);
         if let Some((_, next)) =

@@ -140,6 +140,17 @@ fn later_messages_tell_what_the_successor_of_failed_ones_follows_until_one_is_ac
 }
 
 #[test]
+fn a_further_failure_does_not_displace_an_amendment_that_no_reader_has_had() {
+    let mut rig = Rig::new(false);
+    (1..=5).for_each(|it| rig.add(it, false));
+    rig.leave();
+    (1..=5).for_each(|it| _ = rig.answer(it, it % 2 == 1));
+    let name = |number| Predecessor::name(record(number).id()).get();
+    let told = [6, 7, 8].map(|it| rig.publish(it, false, true).unwrap().amendment.map(u64::from));
+    assert_eq!(told, [Some(name(3) ^ name(1)), Some(name(5) ^ name(3)), None]);
+}
+
+#[test]
 fn tries_that_meet_share_one_place_and_one_answer() {
     let mut rig = Rig::new(false);
     rig.add(1, false);
