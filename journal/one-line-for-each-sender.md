@@ -42,7 +42,3 @@ My first guess at the first failure was stamps that do not rise. That hole was r
 - The first new message after several retries names none, and costs about a second.
 - After a start, stamps from before it that do not rise count as retries, for up to ten minutes.
 - A stamped retry from an earlier run counts as new if it comes over 30 s after the start and has the line's greatest key. A new message can then pass an earlier such retry.
-
-## Cost
-
-COSTS

@@ -9,6 +9,9 @@ use crate::lines::Departure;
 impl Core {
     pub(super) fn lines_wake(&mut self) {
         let now = self.now.instant;
+        if self.lines.next_wake(now) > now {
+            return;
+        }
         while let Some(flight) = self.lines.take_flight(now, |it| self.chapters.has_book(it)) {
             for Departure { call, record, deadline, is_hopeless } in flight {
                 let verdict = self.clocks.check(self.now, &self.links, self.gossip.directory());
