@@ -7,10 +7,10 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use base::{Key, Now, Stamp, Topic, TopicId};
+use base::{Key, Message, Now, Stamp, Topic, TopicId};
 use client::{Code, Refusal};
 use foldhash::HashMap;
-use mesh::{Command, Cursor, MAX_PAGE, MAX_PAGE_BYTES, Reply, Start};
+use mesh::{Command, MAX_PAGE, MAX_PAGE_BYTES, Reply, Start};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -99,19 +99,22 @@ impl Service {
     async fn read_sent(&self, topic: Topic, began: Now) -> Result<Arc<Sent>, Refusal> {
         let (mut sent, oldest): (Sent, Stamp) = (Sent::default(), began.wall - RETRY_WINDOW);
         let _turn = self.keys.lost.turns.acquire().await;
-        let mut next = Some(Cursor::at(topic.id(), Key::first_at(began.wall + MAX_AHEAD)));
-        while let Some(before) = next.filter(|_| !is_over(began)) {
-            let (topic, start) = (topic.clone(), Start::Before(before));
+        let mut next = Some(Start::Latest);
+        while let Some(start) = next.filter(|_| !is_over(began)) {
+            let topic = topic.clone();
             let (limit, max_bytes) = (MAX_PAGE, MAX_PAGE_BYTES / 4);
             let read = Command::History { topic, start, limit, max_bytes, partial: false };
             let Reply::Page(page) = self.call(read).await? else { return Err(searching()) };
             let page = page.map_err(refused)?;
-            for own in page.messages.iter().rev().filter(|it| it.origin == self.id) {
+            let is_earlier = |it: &&Message| it.key.sent_at <= began.wall + MAX_AHEAD;
+            for own in
+                page.messages.iter().rev().filter(is_earlier).filter(|it| it.origin == self.id)
+            {
                 let alike = sent.entry((own.sender.clone(), digest(&own.payload))).or_default();
                 alike.extend((alike.len() < MAX_ALIKE).then_some(own.key));
             }
             let has_reached = page.messages.first().is_some_and(|it| it.key.sent_at < oldest);
-            next = page.older.filter(|_| !has_reached);
+            next = page.older.filter(|_| !has_reached).map(Start::Before);
         }
         Ok(sent.into())
     }
