@@ -418,7 +418,7 @@ impl Core {
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
             self.order_tick();
-            self.lines.tick(self.now.instant);
+            self.lines.tick(self.now.instant, self.is_strained());
             self.calls_tick();
             self.overlay_tick();
             self.twin.tick(self.now.instant);

@@ -161,9 +161,9 @@ impl Line {
         self.burst >= BUSY.0
     }
 
-    /// Returns true once for each flight, when that may leave, as it may if its first `is_weary`.
-    pub fn becomes_ready(&mut self, is_weary: bool) -> bool {
-        let may_leave = self.unanswered == 0 || self.is_busy() || is_weary;
+    /// Returns true once for each flight, when that may leave, as it may at once if it `is_hurried`.
+    pub fn becomes_ready(&mut self, is_hurried: bool) -> bool {
+        let may_leave = self.unanswered == 0 || self.is_busy() || is_hurried;
         may_leave && !self.waiting.is_empty() && !std::mem::replace(&mut self.is_ready, true)
     }
 

@@ -51,6 +51,8 @@ pub struct Lines {
     number: Number,
     /// When this run began, if an earlier one may have sent something.
     restarted: Option<Instant>,
+    /// This node's requests are queueing. None waits for a flight then, which would queue its time twice.
+    is_strained: bool,
 }
 
 struct Row {
@@ -70,7 +72,17 @@ impl Lines {
     pub fn new(now: Instant, has_run_before: bool) -> Self {
         let (lines, rows, under_way, ready, held, number) = Default::default();
         let (failures, restarted) = (Failures::new(now), has_run_before.then_some(now));
-        Self { lines, rows, under_way, ready, held, failures, number, restarted }
+        Self {
+            lines,
+            rows,
+            under_way,
+            ready,
+            held,
+            failures,
+            number,
+            restarted,
+            is_strained: false,
+        }
     }
 
     /// Takes a publish. It `was_tried` if its caller knows of an earlier try, perhaps in an earlier run.
@@ -98,7 +110,7 @@ impl Lines {
             self.held.insert((due, number), record);
         } else {
             line.waiting.push((number, record));
-            line.becomes_ready(false).then(|| self.ready.push_back(name));
+            line.becomes_ready(self.is_strained).then(|| self.ready.push_back(name));
         }
         let (sharers, is_held) = (Vec::new(), due.is_some());
         let row = Row { line: name, number, call, sharers, failure, is_held, has_missed: None };
@@ -183,15 +195,16 @@ impl Lines {
             );
         }
         line.unanswered -= usize::from(!row.is_held && row.number >= line.flight);
-        line.becomes_ready(false).then(|| self.ready.push_back(row.line));
+        line.becomes_ready(self.is_strained).then(|| self.ready.push_back(row.line));
         row.sharers
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, now: Instant, is_strained: bool) {
+        self.is_strained = is_strained;
         self.lines.retain(|name, line| {
             let is_weary = line.waiting.first().is_some_and(|it| now - line.came(it.0) > PATIENCE);
-            line.becomes_ready(is_weary).then(|| self.ready.push_back(*name));
+            line.becomes_ready(is_weary || is_strained).then(|| self.ready.push_back(*name));
             line.matters(now)
         });
         self.failures.tick(now);

@@ -65,7 +65,7 @@ impl Rig {
 
     fn wait(&mut self, time: Duration) {
         self.now = Now { instant: self.now.instant + time, wall: self.now.wall + time };
-        self.lines.tick(self.now.instant);
+        self.lines.tick(self.now.instant, false);
     }
 }
 
