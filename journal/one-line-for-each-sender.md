@@ -30,6 +30,10 @@ Waiting is not needed for order. It only spares readers the 8 s for a predecesso
 | Nagle's: all wait, until eight have gathered | Built first. It made heavy senders bursty, and `a_listener_to_a_busy_topic…` failed. |
 | **Only the first seven of a burst wait** | A later message of a busy sender soon tells of the failure. One constant turns it into the first rule. |
 
+Nor does any wait while its node's requests queue. I added that when `slow_machines_recover_within_three_seconds…` gave 18.4 s against its 18, and it then passed.
+That shows little. Four seeds gave 16.3 to 18.7 s with the wait, and 16.4 to 18.9 s with none at all, so the test's limit lies within its seeds' spread.
+Three other tests of one seed failed by small margins until a wake's work had its former order.
+
 ## What a model of readers found
 
 `whichever_copies_come…` draws tries, failures and stamps. It demands that a message follows all earlier ones, whichever of its tries' copies a reader gets.
