@@ -81,7 +81,7 @@ pub enum Command {
     /// [`Refusal::TooLate`], this one gives the message.
     Listen { topic: Topic },
     /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far. That takes
-    /// a read, unless its feed has just brought a report that is under a second old.
+    /// a read, unless its feed flows until it has come so far, or is under a second behind.
     /// Answered by [`Reply::CaughtUp`], unless the subscription ends. Further ones before that share it.
     CatchUp,
     /// The core's own. The same, always by a read that has yet to begin.

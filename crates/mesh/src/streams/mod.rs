@@ -118,7 +118,7 @@ impl Streams {
             Command::More { limit, max_bytes } => {
                 self.followers.read_backlog(cx, call, (limit, max_bytes))
             }
-            Command::CatchUp => self.followers.catch_up_unless_current(cx, call),
+            Command::CatchUp => self.followers.catch_up_by_feed(cx, call),
             Command::Sweep => self.followers.catch_up(cx, call),
             Command::ConfirmStart => self.followers.confirm_start(cx, call),
             Command::Confirm(through) => self.followers.confirm(cx, call, through),

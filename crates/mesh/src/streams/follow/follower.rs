@@ -77,11 +77,11 @@ pub struct Follower {
     pub suspicion: Option<Box<Suspicion>>,
     /// The keepers' clock, by the quickest that any word of it has come, and how far the feed has come by that.
     keepers_clock: Sighting,
-    fed_through: Stamp,
+    pub fed_through: Stamp,
     /// It has no feed to thank for its first cursor, so nothing from before it is still to come.
     pub began_by_reading: bool,
     /// By when it must say that it has [caught up](crate::Command::CatchUp), or else [`Instant::MAX`].
-    awaited: Instant,
+    pub awaited: Instant,
     pub clock: Clock,
     pub confirmation: Option<Box<Confirmation>>,
 }
@@ -289,10 +289,17 @@ impl Follower {
         self.give(cx)
     }
 
-    /// Whether its feed has just brought a recent report. One that is behind brings only old ones.
-    pub fn is_current(&self, now: Instant) -> bool {
-        let has_been_fed = self.is_live() && !self.is_quiet && self.fed_through > Stamp(0);
-        has_been_fed && self.keepers_clock.reading(now) - self.fed_through < CURRENT
+    /// How far its feed must come for one who joins now, if that is bringing messages.
+    pub fn mark_for_joining(&self, now: Instant) -> Option<Stamp> {
+        let is_flowing = self.is_live() && !self.is_quiet && now < self.silent_at();
+        let present = self.keepers_clock.reading(now);
+        is_flowing
+            .then(|| if present - self.fed_through < CURRENT { self.fed_through } else { present })
+    }
+
+    /// When its feed counts as silent, unless it brings more.
+    pub fn silent_at(&self) -> Instant {
+        self.fed.map_or(Instant(0), |at| at + CURRENT)
     }
 
     /// A source may be cut off or behind, so only a read shows that nothing is missing.

@@ -188,11 +188,15 @@ impl Followers {
     }
 
     /// A read would fetch again what a busy feed is bringing, and hold that up meanwhile.
-    pub fn catch_up_unless_current(&mut self, cx: &mut Cx, call: Call) {
-        match self.all.get(&call).filter(|it| it.is_current(cx.now) && !it.owes_answer()) {
-            Some(_) => cx.out.reply(call, Reply::CaughtUp(Ok(()))),
-            None => self.catch_up(cx, call),
-        }
+    pub fn catch_up_by_feed(&mut self, cx: &mut Cx, call: Call) {
+        let follower = self.all.get(&call).filter(|it| !it.owes_answer());
+        let Some(mark) = follower.and_then(|it| it.mark_for_joining(cx.now)) else {
+            return self.catch_up(cx, call);
+        };
+        self.update(cx, call, |cx, follower, _| {
+            follower.await_feed(cx.now, mark);
+            Ok(())
+        });
     }
 
     pub fn confirm_start(&mut self, cx: &mut Cx, call: Call) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Stamp};
+use base::{COPIES, Instant, Refusal, Stamp};
 
 use super::Queue;
 use super::follower::Follower;
@@ -56,20 +56,54 @@ pub struct Confirmation {
     pub due: Instant,
     inquiries: u8,
     pub deadline: Instant,
+    /// For a [`Command::CatchUp`](crate::Command::CatchUp) instead: how far the feed must come.
+    mark: Option<Stamp>,
 }
 
 impl Follower {
     pub fn confirm(&mut self, cx: &mut Cx, queue: &mut Queue, through: Instant) {
-        if self.is_awaited() {
+        if self.is_awaited() || self.confirmation.as_ref().is_some_and(|it| it.mark.is_some()) {
             return self.catch_up(cx, queue);
         }
         let (due, deadline) = (cx.now.max(through + SKEW + SETTLING), cx.now + DEADLINE);
-        self.confirmation = Some(Confirmation { through, due, inquiries: 0, deadline }.into());
+        self.confirmation =
+            Some(Confirmation { through, due, inquiries: 0, deadline, mark: None }.into());
+    }
+
+    pub fn await_feed(&mut self, now: Instant, mark: Stamp) {
+        let (deadline, mark) = (now + DEADLINE, Some(mark));
+        self.confirmation =
+            Some(Confirmation { through: now, due: now, inquiries: 0, deadline, mark }.into());
+    }
+
+    /// It waits for a feed that is behind for as long as that flows, and reads only once it has stopped.
+    fn pursue_mark(
+        &mut self,
+        cx: &mut Cx,
+        queue: &mut Queue,
+        mut it: Box<Confirmation>,
+        mark: Stamp,
+    ) {
+        if self.is_live() && self.fed_through >= mark {
+            cx.out.reply(self.call, Reply::CaughtUp(Ok(())));
+        } else if it.deadline <= cx.now {
+            cx.out.reply(self.call, Reply::CaughtUp(Err(Refusal::Overloaded)));
+        } else if self.mark_for_joining(cx.now).is_some() {
+            it.due = self.silent_at();
+            self.confirmation = Some(it);
+        } else {
+            self.catch_up(cx, queue);
+            self.awaited = it.deadline;
+        }
     }
 
     /// Answers its confirmation if it can. Returns whether its channel is to inquire.
     pub fn pursue(&mut self, cx: &mut Cx, queue: &mut Queue) -> bool {
         let Some(mut it) = self.confirmation.take() else { return false };
+        if let Some(mark) = it.mark {
+            self.pursue_mark(cx, queue, it, mark);
+            return false;
+        }
         let (is_live, is_due) = (self.is_live(), it.due <= cx.now);
         let lacks_reports = self.is_quiet || self.topic.is_part() && !self.clock.is_timed;
         let (is_unsure, is_rested) = (self.watch.is_unsure, cx.now - self.checked >= REST);
