@@ -46,3 +46,16 @@ My first guess at the first failure was stamps that do not rise. That hole was r
 - The first new message after several retries names none, and costs about a second.
 - After a start, stamps from before it that do not rise count as retries, for up to ten minutes.
 - A stamped retry from an earlier run counts as new if it comes over 30 s after the start and has the line's greatest key. A new message can then pass an earlier such retry.
+
+## Cost
+
+By count, one of the first seven publishes of a burst takes up to a round trip longer. Later ones with `first_try` or a number no longer wait, as they did.
+
+The machine had three to eight times as much work as cores, so these show no more than that nothing collapsed. They are of a build from before renaming came back.
+
+| | 0.5.0 | the lines |
+|---|---|---|
+| one sender offers 10,000 a second in one topic, on three cores, in turn: acknowledged | 43%, 50%, 48% | about 63%, 62%, 100% |
+| the main job with faults, one run each: acknowledged | 28% | 80% |
+
+The first run with the lines was cut off after 25 s, while it waited for deliveries. Both runs of the main job had their machines 99% busy, and late deliveries.
