@@ -27,6 +27,9 @@ N34 ends with it: the read passes what the fast clocks stamped before anybody li
 A model tester broke it in plain use: `newcomers_stall_a_busy_stream`. The read fetched again what the feed was bringing, over the same uplinks, and held the feed up. With 90 messages of 4 kB a second, 110 of 111 newcomers were refused, and the listener fell 13 s behind.
 
 **So the first option is built after all.** "The reader knows the arrival clock only from that same feed" was a wrong guess. It has the feed's start too, and a feed that falls behind was once on time. A follower keeps that clock by the quickest word that it has had, and counts as caught up if its last report is under a second old by it.
-A stream's first subscriber still reads, which N34 needs. All 125 newcomers of that case are now served, and the listener is at most 1.4 s behind.
+A stream's first subscriber still reads, which N34 needs.
 
-**Left.** A feed that really is behind still takes the read. `lagging_feed_gives_old_messages` has about 8 s of backlog, and its newcomer was refused in half of the runs. She now tries again there, and the refusal is the open case `lagging_feed_refuses_a_newcomer`. It ends only when a newcomer has an outset of her own.
+**I called that mended after one run, and it was not.** The same tester ran it six times: 0, 0, 21, 22, 103 and 118 of 125 were refused. One lost packet puts a feed a second behind, and the read that follows keeps it there.
+So a newcomer now waits for a feed that is behind while that flows, and the node reads only once it has stopped. In six runs none was refused. The listener was 0.2 to 0.3 s behind in five, and 5.4 s in one, which is not traced. So the case stays open, as `sometimes`.
+
+**Left.** A newcomer still waits for the whole backlog. `lagging_feed_gives_old_messages` has about 8 s of backlog, and its newcomer was refused in half of the runs. She now tries again there, and the refusal is the open case `lagging_feed_refuses_a_newcomer`. It ends only when a newcomer has an outset of her own.

@@ -231,7 +231,7 @@ class Peer:
                 num(1, clock),
                 opt(None),
                 opt(None),
-                num(0, 3, 0, 0),
+                num(0, 5, 0, 0),
             )
         )
         self.send(frame("Place", num(1, 0, 0, 0), seq([])))
