@@ -26,7 +26,7 @@ use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store, StoreEr
 pub use self::label::check_labels;
 pub use self::marker::mark_stopped;
 use self::marker::{Marker, Position};
-use self::reach::Reach;
+use self::reach::{Finding, Reach};
 pub use self::reserved::Room;
 pub use self::state::Saved;
 use self::state::{Change, State, Version};
@@ -218,7 +218,11 @@ impl Disk {
         self.marker.get_or_init(|| marker);
         // Without its state a store starts afresh, and counts as one lost disk.
         let has_state = found.state != Version::default();
-        let is_behind = intact == Intact::LogAlone || reach.has_gone_back && has_state;
+        let is_behind = match (intact, reach.finding) {
+            (Intact::LogAlone, _) => true,
+            (_, Finding::Behind) | (Intact::Unknown, Finding::Replaced) => has_state,
+            _ => false,
+        };
         reach.begin(is_behind);
         match intact {
             _ if self.is_log_foreign && log.last_arrival == base::Stamp(0) => Intact::LogAlone,

@@ -1,7 +1,8 @@
 //! How far the log has come, noted beside it. So a log that goes back alone shows, even after a power cut.
 //!
-//! The note is synced after each append, and before anybody is told of that. It cannot be synced beside the
-//! append, since an end that is ahead of the log looks like a loss.
+//! The note follows each append before anybody is told of that, and is synced within a second. It also
+//! names the very file that takes the appends, and is synced at once when that changes. So a copy that
+//! takes that file's place shows, however little it lacks.
 
 use std::fs::File;
 use std::io;
@@ -15,7 +16,7 @@ use base::{codec, short_hash};
 use durable::Birth;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use store::{End, Store};
+use store::{End, FileName, Store};
 
 pub const FILE: &str = "log-end";
 /// Every note is as long, so it is written in one piece, and needs no more room than the last.
@@ -24,7 +25,7 @@ const LEN: usize = 256;
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Note {
     end: End,
-    /// Only release 0.5.0 wrote these.
+    /// Those of the note's own file and of the last segment. `None` if no append has followed `end`.
     births: Option<[Birth; 2]>,
     /// The log has gone back, and its store has not been ready since.
     is_behind: bool,
@@ -45,16 +46,25 @@ impl Note {
     }
 }
 
+/// What the note says of the log at a start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    Nothing,
+    /// The last process was cut short, and the file that it appended to has been replaced since.
+    Replaced,
+    Behind,
+}
+
 /// It must be dropped after the last append.
 pub struct Reach {
     data: PathBuf,
     store: Arc<Store>,
-    /// The log had come further than it was found at the start.
-    pub has_gone_back: bool,
+    pub finding: Finding,
     /// Opened when needed, so that a store can start on a full disk.
     file: OnceLock<File>,
     /// What the file holds, if this process has written it.
     written: Mutex<Option<Note>>,
+    is_unsynced: AtomicBool,
     is_behind: AtomicBool,
     is_failing: AtomicBool,
 }
@@ -62,22 +72,31 @@ pub struct Reach {
 impl Reach {
     /// Changes nothing before [`Self::begin`]. A damaged note counts as none.
     pub fn open(data: &Path, store: Arc<Store>) -> io::Result<Self> {
-        let note = durable::read_if_there(&data.join(FILE))?.and_then(|it| Note::decode(&it));
-        let Note { end, is_behind, .. } = note.unwrap_or_default();
-        let has_gone_back = is_behind || !store.has_reached(end);
-        let (file, written, is_behind, is_failing) = Default::default();
-        Ok(Self { data: data.into(), store, has_gone_back, file, written, is_behind, is_failing })
+        let path = data.join(FILE);
+        let note = durable::read_if_there(&path)?.and_then(|it| Note::decode(&it));
+        let Note { end, births, is_behind } = note.unwrap_or_default();
+        let finding = match births.zip(birth(&segment_path(data, end))?) {
+            _ if is_behind || !store.has_reached(end) => Finding::Behind,
+            // In a copy of the whole folder, every file is another.
+            Some(([own, last], found)) if last != found && Some(own) == birth(&path)? => {
+                Finding::Replaced
+            }
+            _ => Finding::Nothing,
+        };
+        let (file, written, is_unsynced, is_behind, is_failing) = Default::default();
+        let data = data.into();
+        Ok(Self { data, store, finding, file, written, is_unsynced, is_behind, is_failing })
     }
 
     /// Notes the log as it was found. Call it before the first append.
     pub fn begin(&self, is_behind: bool) {
         self.is_behind.store(is_behind, Relaxed);
-        self.warn_once(self.write());
+        self.warn_once(self.write(false));
     }
 
     /// Call it before anybody is told of an append.
     pub fn on_appended(&self) {
-        self.warn_once(self.write());
+        self.warn_once(self.write(true));
     }
 
     /// The store has saved what it lost, and has caught up as far as it can. This waits for no disk.
@@ -92,15 +111,28 @@ impl Reach {
         if self.is_failing.load(Relaxed) || was_behind && !self.is_behind.load(Relaxed) {
             self.on_appended();
         }
+        if let Some(file) = self.file.get().filter(|_| self.is_unsynced.swap(false, Relaxed))
+            && let Err(error) = file.sync_data()
+        {
+            self.warn_once(Err(error));
+        }
     }
 
-    fn write(&self) -> io::Result<()> {
+    /// `may_grow` unless the note is sure to be written again before any append is confirmed.
+    fn write(&self, may_grow: bool) -> io::Result<()> {
         let written = &mut *self.written.lock();
-        let note =
-            Note { end: self.store.end(), births: None, is_behind: self.is_behind.load(Relaxed) };
-        if written.take() != Some(note) {
-            self.file()?.write_all_at(&note.encode(), 0)?;
-            self.file()?.sync_data()?;
+        let (last, file, end) = (written.take(), self.file()?, self.store.end());
+        let mut births = last.filter(|it| it.end.segment == end.segment).and_then(|it| it.births);
+        if births.is_none() && may_grow {
+            let own = Birth::of(&file.metadata()?);
+            births = birth(&segment_path(&self.data, end))?.map(|segment| [own, segment]);
+        }
+        let births = births.filter(|_| may_grow);
+        let note = Note { end, births, is_behind: self.is_behind.load(Relaxed) };
+        file.write_all_at(&note.encode(), 0)?;
+        match last.is_some_and(|it| it.births == births) {
+            true => self.is_unsynced.store(true, Relaxed),
+            false => file.sync_data()?,
         }
         *written = Some(note);
         Ok(())
@@ -128,9 +160,17 @@ impl Reach {
 impl Drop for Reach {
     fn drop(&mut self) {
         if self.file.get().is_some() {
-            self.warn_once(self.write());
+            self.warn_once(self.write(false));
         }
     }
+}
+
+fn segment_path(data: &Path, end: End) -> PathBuf {
+    data.join(super::LOG_FOLDER).join(FileName::Segment(end.segment).to_string())
+}
+
+fn birth(path: &Path) -> io::Result<Option<Birth>> {
+    Ok(durable::unless_absent(path, path.metadata())?.as_ref().map(Birth::of))
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ impl Machine {
 
     fn start(&self) -> Reach {
         let reach = self.open();
-        reach.begin(reach.has_gone_back);
+        reach.begin(reach.finding != Finding::Nothing);
         reach
     }
 
@@ -103,38 +103,32 @@ fn an_older_log_shows_however_it_was_put_there_and_though_it_lacks_only_an_old_c
             append(&reach, number, copy);
             machine.cut_power(reach, &machine.note());
             restore(&machine);
-            assert!(machine.open().has_gone_back);
+            assert_eq!(machine.open().finding, Finding::Behind);
         }
     }
 }
 
 #[test]
-fn a_log_that_lacks_nothing_may_be_shared_moved_or_replaced_after_a_power_cut() {
-    let share =
-        |it: &Machine| fs::set_permissions(it.segment(), PermissionsExt::from_mode(0o640)).unwrap();
-    for harmless in [|_: &Machine| (), share, Machine::move_whole, Machine::replace] {
+fn a_replaced_log_shows_though_the_power_cut_took_the_note_of_all_that_it_lacks() {
+    let finding = |after_the_cut: fn(&Machine)| {
         let machine = Machine::new();
         let reach = machine.start();
         append(&reach, 1, false);
-        machine.cut_power(reach, &machine.note());
+        assert!(!reach.is_unsynced.load(Relaxed), "the first append to a file waits for the note");
+        let synced = machine.note();
         machine.back_up();
-        harmless(&machine);
-        assert!(!machine.open().has_gone_back);
+        append(&reach, 2, false);
+        assert!(reach.is_unsynced.load(Relaxed), "later ones do not");
+        machine.cut_power(reach, &synced);
+        after_the_cut(&machine);
+        machine.open().finding
+    };
+    assert_eq!(finding(Machine::replace), Finding::Replaced);
+    let share =
+        |it: &Machine| fs::set_permissions(it.segment(), PermissionsExt::from_mode(0o640)).unwrap();
+    for harmless in [|_: &Machine| (), share, Machine::move_whole] {
+        assert_eq!(finding(harmless), Finding::Nothing);
     }
-}
-
-#[test]
-fn a_note_of_the_last_release_is_heeded() {
-    let machine = Machine::new();
-    let reach = machine.start();
-    machine.back_up();
-    append(&reach, 1, false);
-    let birth = Birth::of(&machine.segment().metadata().unwrap());
-    let note = Note { births: Some([birth; 2]), ..Note::decode(&machine.note()).unwrap() };
-    machine.cut_power(reach, &note.encode());
-    assert!(!machine.open().has_gone_back);
-    machine.replace();
-    assert!(machine.open().has_gone_back);
 }
 
 #[test]
@@ -143,7 +137,7 @@ fn a_whole_log_may_be_moved_after_a_stop() {
     append(&machine.start(), 1, false);
     machine.back_up();
     machine.replace();
-    assert!(!machine.open().has_gone_back);
+    assert_eq!(machine.open().finding, Finding::Nothing);
 }
 
 /// The log counts that loss itself, and can tell when the file is back.
@@ -157,7 +151,7 @@ fn a_segment_that_is_cut_short_or_missing_is_left_to_the_manifest() {
         damage(machine.segment()).unwrap();
         for _ in 0..3 {
             let reach = machine.start();
-            assert!(!reach.has_gone_back);
+            assert_eq!(reach.finding, Finding::Nothing);
             assert!(reach.store.damage() > 0);
         }
     }
@@ -170,16 +164,16 @@ fn a_log_stays_behind_through_starts_and_appends_until_its_store_is_ready() {
     machine.back_up();
     append(&machine.start(), 2, false);
     machine.replace();
-    assert!(machine.open().has_gone_back);
+    assert_eq!(machine.open().finding, Finding::Behind);
     for (number, gets_ready) in [(3, false), (4, false), (5, true)] {
         let reach = machine.start();
-        assert!(reach.has_gone_back);
+        assert_eq!(reach.finding, Finding::Behind);
         append(&reach, number, true);
         gets_ready.then(|| reach.on_ready());
         reach.upkeep();
         machine.cut_power(reach, &machine.note());
     }
-    assert!(!machine.open().has_gone_back);
+    assert_eq!(machine.open().finding, Finding::Nothing);
 }
 
 #[test]
@@ -191,7 +185,7 @@ fn a_damaged_note_finds_nothing_and_one_that_cannot_be_read_stops_the_start() {
         let mut bytes = whole.clone();
         bytes[at] ^= 2;
         fs::write(data.join(FILE), bytes).unwrap();
-        assert!(!machine.open().has_gone_back);
+        assert_eq!(machine.open().finding, Finding::Nothing);
     }
     let store = Arc::clone(&machine.open().store);
     fs::remove_file(data.join(FILE)).unwrap();
