@@ -82,9 +82,11 @@ impl Task {
             failovers: None,
             reply_to: None,
             // The client means the name, which may have passed to another channel that it has yet to hear of.
+            // With a `#`, no name is taken for an id.
             channel: self
                 .part
-                .clone()
+                .as_ref()
+                .map(|it| format!("#{it}"))
                 .or((!self.channel.is_general()).then(|| self.channel.to_string())),
             thread: None,
             via: None,

@@ -616,7 +616,9 @@ impl<E: Clone> Space<E> {
                     && matches!(
                         self.log.require(cx, caller, job.number, Need::Within(FRESH)),
                         Ok(false)
-                    ) =>
+                    )
+                    // While reads fail, each message would wait for one in vain.
+                    && self.log.last_failure().is_none() =>
             {
                 return Ok(false);
             }
