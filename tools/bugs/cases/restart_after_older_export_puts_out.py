@@ -28,7 +28,7 @@ with Network() as net:
     net.cut([new])
     time.sleep(3)
     status, answer = bob.ask("import", account=export)
-    need(status == 503 and "holds on this node" in answer["message"], f"set-up: the import got {status} {answer}")
+    need(status == 503 and "the network" in answer["message"], f"set-up: the import got {status} {answer}")
     if not CONTROL:
         new.stop()
         new.start()

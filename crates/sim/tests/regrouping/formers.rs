@@ -460,16 +460,17 @@ fn page_is_short_beside_one(mut settings: Settings, restarts: bool) -> Option<bo
     let sent: Vec<_> = (0..400).map(publish).collect();
     ISLAND[1..].iter().for_each(|&store| world.kill(store));
     world.heal(cut);
-    let mut copying = 0;
-    for _ in 0..120 {
+    for second in 1..=120 {
         world.run_for(SECOND);
-        copying += u32::from(joined.iter().any(|&it| !world.disk(it).messages().is_empty()));
-        if copying == 8 && restarts {
+        // Until they have met, pages lack what no keeper knows of. They have two seconds for that at most.
+        let is_copying = |&it: &Node| world.disk(it).messages().iter().any(|id| sent.contains(id));
+        let have_met = second > 1 || joined.iter().any(is_copying);
+        if second == 8 && restarts {
             for &store in joined.iter().chain(&ISLAND[..1]) {
                 world.kill(store);
                 world.start(store);
             }
-        } else if copying > 0 && has_hole(&mut world, &topic, &sent) {
+        } else if have_met && has_hole(&mut world, &topic, &sent) {
             return Some(true);
         }
     }
