@@ -17,6 +17,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Frames only grow at the end, so each release links to the one before](a-wire-that-can-grow.md)
 - [A table of open calls sees that each is answered](open-calls.md)
 - [The release build is quick, and packages use a slower profile](quick-builds.md)
+- [15e1cbd8 is 0.5.0, and peers of 0.4.0 are turned away](0.5.0-is-pinned-and-0.4.0-is-turned-away.md)
 
 ## Links and routing
 
@@ -91,6 +92,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [One neighbour's word does not make a 429](whose-debt.md)
 - [The smallest debts of strangers are forgotten first](stranger-debts.md)
 - [What subscribers that withhold receipts cost a relay](withheld-receipts.md)
+- [A fork outweighed a signed checkpoint](a-fork-outweighed-a-checkpoint.md)
 
 ## Allowances and quotas
 
@@ -303,6 +305,10 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A client moves to the sibling that answers](a-client-moves-to-who-answers.md)
 - [A hold for a sender's predecessor was built, and taken back](the-reader-holds-a-sender.md)
 - [A cursor speaks for one try of a message](a-cursor-speaks-for-one-try.md)
+- [Each sender has one line in each topic](one-line-for-each-sender.md)
+- [A stream remembers which try it has had](a-stream-remembers-which-try.md)
+- [Every newcomer reads](every-newcomer-reads.md)
+- [A plain retry was a second message once its key was lost](lost-keys-are-sought-in-history.md)
 
 ## The gateway
 
@@ -320,6 +326,11 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A retry through a sibling is one message](a-retry-through-a-sibling.md)
 - [A user's first account has a random seed, which a move erases](a-seed-for-each-user.md)
 - [The node orders certificates, and metrics have their own token](certificates-and-metrics.md)
+- [No token fetches the siblings' secret](no-token-fetches-the-secret.md)
+- [No date stops a renewal, and the machine tells a copy's age](no-date-stops-a-renewal.md)
+- [Handovers stay in the network, and no node is confirmed deaf](handovers-stay-in-the-network.md)
+- [A change of users succeeds only once the network has it](a-change-of-users-waits-for-the-network.md)
+- [A disk that is rolled back keeps its files' dates](a-rolled-back-disk-keeps-its-dates.md)
 
 ## Clients
 
@@ -360,6 +371,12 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [What testing found in rooms](what-testing-rooms-found.md)
 - [A room asks the network before it forgets](rooms-and-wrong-clocks.md)
 - [A timeline syncs before its numbers run far ahead](numbers-given-twice.md)
+- [One send is one message](one-send-is-one-message.md)
+- [A call is judged in a room that is current](a-call-is-judged-in-a-current-room.md)
+- [A setting holds at once, and its answer waits for the account's backup](a-setting-waits-for-the-backup.md)
+- [A message that looks folded waits for a read of the log](a-message-waits-for-the-log-that-allows-it.md)
+- [A confirmed read mark outlasts `rooms.db` (K20)](a-read-mark-outlasts-the-timeline.md)
+- [Siblings derive a user's next seed (K21)](siblings-derive-the-next-seed.md)
 
 ## IRC
 
@@ -563,7 +580,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Use of a quota lapses no sooner than the neighbours' clocks say](use-lapses-by-the-neighbours-clocks.md)
 - [A time that is ahead is saved before it is shown](a-shown-time-is-saved-first.md)
 - [A stream that cannot tell whether anything expired waits](a-stream-waits-to-know-what-expired.md)
-- [A client's publishes take turns at its node](publishes-in-flight-take-turns.md)
 - [A backlog holds no memory while it waits for more](a-backlog-waits-with-empty-hands.md)
 - [An idle connection holds no buffer](an-idle-connection-holds-no-buffer.md)
 - [Slow clients give their memory back](slow-clients-give-their-memory-back.md)
@@ -709,6 +725,75 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A log that went back counts once](a-mended-loss-counts-once.md)
 - [`give-up` leaves it to the node whether it has a loss](give-up-asks-the-node.md)
 - [Reading the notifications can erase one](reading-notifications-erases-one.md)
+- [A backup to a slow disk stopped rooms (N117)](a-backup-held-the-accounts-lock.md)
+- [A backup left out the TLS key](a-backup-left-out-the-tls-key.md)
+- [A bare handover can be told without its secret](a-bare-handover-can-be-told.md)
+- [A bystander of crossed removals can be added again](a-bystander-of-crossed-removals.md)
+- [A closed channel took edits (N81)](a-closed-channel-took-edits.md)
+- [A direct message after a pause asked nobody](a-direct-message-asked-nobody.md)
+- [A page that is dropped proves nothing](a-dropped-page-proves-nothing.md)
+- [A first try stood before a message that its client had had acknowledged](a-first-try-follows-its-connections-receipts.md)
+- [A folder that came back vouched for a run on another](a-folder-vouches-for-no-others-run.md)
+- [A backlog that holds much still reads on](a-heavy-backlog-reads-on.md)
+- [After a restart, the waits for retries added up](a-held-retry-tells-its-age.md)
+- [A joiner takes its siblings' push key](a-joiner-takes-the-siblings-push-key.md)
+- [A key's ten minutes began at a try that never left](a-key-lasts-from-its-last-try.md)
+- [A later rule refused the retry of a message that stands](a-later-rule-refused-a-retry.md)
+- [A merge that began without two keepers waited for a revoked store](a-merge-began-without-two-keepers.md)
+- [A message that came before its rule never notified](a-message-before-its-rule-never-notified.md)
+- [A move is told to the user who is left (K53)](a-move-is-told.md)
+- [A new admin token closes the siblings' links too](a-new-admin-token-closes-siblings-links.md)
+- [A new channel's message counted as read](a-new-channels-message-counted-as-read.md)
+- [A new link reads the log first](a-new-link-reads-first.md)
+- [A new secret is saved before the removal returns](a-new-secret-is-saved-at-once.md)
+- [A number that was used again made a second message](a-number-keeps-its-payload.md)
+- [A page ends an earlier page's lap at the cursor's key](a-page-ends-an-old-lap-at-its-key.md)
+- [A removed sibling's links stay open](a-removal-adopts-links.md)
+- [A reset frees no use of a link](a-reset-frees-no-use.md)
+- [A reset in the old topic ends the token](a-reset-in-the-old-topic.md)
+- [The documented restore rolled an invitation back](a-restore-rolled-an-invitation-back.md)
+- [A retry through a sibling undid a purge](a-retry-that-undid-a-purge.md)
+- [A retry under another name was a second message](a-retry-under-another-name.md)
+- [A revocation was confirmed while one node had it](a-revocation-was-confirmed-by-one-node.md)
+- [A user's second connection passed a publish that waited](a-second-connection-passed-a-publish.md)
+- [What only a second key opens is published again](a-second-key-is-no-copy.md)
+- [A send went by a channel's old name (N79)](a-send-went-by-an-old-name.md)
+- [A sibling refused one who was back (N72), and a first import (N71)](a-sibling-refused-one-who-was-back.md)
+- [A sibling's user stops no start](a-siblings-user-stops-no-start.md)
+- [A client's stamp was taken for a retry](a-stamp-is-no-retry.md)
+- [A sender's messages swapped behind two keys](a-swap-behind-two-keys.md)
+- [The TypeScript client sent a key's retry to a sibling](a-typescript-key-stays-with-its-node.md)
+- [One account's failed send held up all others of its node](accounts-wait-for-no-others.md)
+- [`admin-token` before the first start of an upgrade](admin-token-before-the-first-start.md)
+- [An account's changes passed each other](an-accounts-changes-keep-their-order.md)
+- [An edit after a start borrowed a lost rank (N78)](an-edit-after-a-start-borrowed-a-rank.md)
+- [An export skipped messages after a rebuild (N16)](an-export-goes-through-the-room-again.md)
+- [A store that is turned away is still a keeper](an-old-store-is-still-a-keeper.md)
+- [A new node with another's `users.key` waits for the log](anothers-key-has-a-past.md)
+- [Approval missed some who had been there, or had been let in](approval-missed-those-who-had-been-there.md)
+- [A keeper recalls bells by the time that it has run](bells-are-recalled-by-running-time.md)
+- [Of two removals that cross, neither side goes on deaf](crossed-removals-leave-one-to-confirm.md)
+- [A damaged room dropped others' reads](damage-dropped-others-reads.md)
+- [An erased key left bytes in `accounts.db` (N8)](erased-keys-are-scrubbed.md)
+- [Files of 0.5.0 read the old topic again](files-of-0-5-0-read-the-old-topic-again.md)
+- [Four regressions in rooms](four-regressions-in-rooms.md)
+- [Two bugs of going back to 0.4.0 have ended, and were not mended](going-back-to-0-4-0-has-ended.md)
+- [Imports are listed too](imports-are-listed-too.md)
+- [IRC's login asks the siblings](irc-asks-the-siblings.md)
+- [IRC wrote to a channel by a name that it no longer had (N80)](irc-follows-a-channels-name.md)
+- [IRC missed a closed channel's last words](irc-missed-a-closed-channels-last-words.md)
+- [IRC told of a deletion that never was](irc-told-of-a-deletion-that-never-was.md)
+- [Merged tries lost their edits, reactions and replies](merged-tries-lost-their-edits.md)
+- [No ninth sibling](no-ninth-sibling.md)
+- [One message stopped a room's page, and marks changed what others said](one-message-stopped-the-page.md)
+- [Only the remedy's own change ends the secret's exposure](only-the-remedy-ends-an-exposure.md)
+- [The Python client called a stored message invalid](python-called-a-stored-message-invalid.md)
+- [Settings were lost after their answer (N13, N14, N15)](settings-were-lost-after-their-answer.md)
+- [Siblings give a name once](siblings-give-a-name-once.md)
+- [Siblings repeat each other's farewells](siblings-repeat-each-others-farewells.md)
+- [A key that was sent twice at once came 9 s late](tries-that-meet-share-an-answer.md)
+- [Two siblings with one URL are warned of](two-siblings-with-one-url.md)
+- [Two tabs doubled a message, and a discarded one was sent](two-tabs-and-a-discarded-message.md)
 
 ## Tried or weighed, and not kept
 
@@ -720,6 +805,9 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [What a flood costs a store, and cores for the bench's adversaries](what-a-flood-costs-a-store.md)
 - [Replacing one of two silent keepers early](replacing-early.md)
 - [Making and checking eight signatures at once](eight-signatures-at-once.md)
+- [Syncing the log's end before each answer was built, and taken back](syncing-the-logs-end-before-each-answer.md)
+- [What the users' log cannot mend](what-the-users-log-cannot-mend.md)
+- [A ban lapses while all nodes that have it are off (K19, open)](a-ban-lapses-with-all-who-have-it.md)
 
 ## Measurements and reviews
 
@@ -777,3 +865,4 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [promise-verdicts-at-e737e50f](promise-verdicts-at-e737e50f.md), [promise-verdicts-at-378000fb](promise-verdicts-at-378000fb.md) | [promise-verdicts](promise-verdicts.md) |
 | [a-killed-start-hides-an-old-log](a-killed-start-hides-an-old-log.md) | [the-logs-end-is-noted-beside-it](the-logs-end-is-noted-beside-it.md) |
 | [order-across-retries](order-across-retries.md), [renewed-stamps-out-of-order](renewed-stamps-out-of-order.md), [the-rust-client-after-a-sleep](the-rust-client-after-a-sleep.md), [the-devices-clock](the-devices-clock.md), [a-greeting-that-waited](a-greeting-that-waited.md), [a-wild-retry-in-a-changing-group](a-wild-retry-in-a-changing-group.md), [a-void-try-that-came-back](a-void-try-that-came-back.md) | [the-node-stamps](the-node-stamps.md) |
+| [publishes-in-flight-take-turns](publishes-in-flight-take-turns.md) | [one-line-for-each-sender](one-line-for-each-sender.md) |

@@ -27,7 +27,7 @@ Waiting is not needed for order. It only spares readers the 8 s for a predecesso
 | rule | result |
 |---|---|
 | Nobody: `BUSY` at 0 | The simplest, and the fastest to acknowledge. By reading, a sender's last message behind a quick refusal is still 8 s late, and so are joiners. |
-| Nagle's: all wait, until eight have gathered | Built first. It made heavy senders bursty, and `a_listener_to_a_busy_topic…` failed. |
+| Nagle's: all wait, until eight have gathered | Built first, as 0ab599d0. It made heavy senders bursty, and `a_listener_to_a_busy_topic…` failed. |
 | **Only the first seven of a burst wait** | A later message of a busy sender soon tells of the failure. One constant turns it into the first rule. |
 
 Nor does any wait while its node's requests queue. I added that when `slow_machines_recover_within_three_seconds…` gave 18.4 s against its 18, and it then passed.
