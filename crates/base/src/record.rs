@@ -11,7 +11,7 @@
 //!
 //! A record that is kept in a chapter has an *envelope* in front: the byte 3, and the chapter's id.
 //! One that names a [predecessor](Record::predecessor) has the byte 4, the id of its chapter or its topic,
-//! and a key. One that names a [straggler](Record::after_straggler) has the same with the byte 5.
+//! and a key. Earlier releases also wrote that with the byte 5.
 //! Its own id leaves the envelope out, so it is the same message wherever it is kept.
 
 use aws_lc_rs::aead::Nonce;
@@ -121,18 +121,8 @@ impl Record {
 
     /// The same message in the same place, with a `predecessor`. The very longest have no room for one.
     pub fn after(&self, predecessor: Key) -> Option<Self> {
-        self.naming(WITH_PREDECESSOR, predecessor)
-    }
-
-    /// The same with one that was acknowledged without one of its homes. Release 0.4.0 waits for such a
-    /// `straggler`, and for a predecessor only across chapters.
-    pub fn after_straggler(&self, straggler: Key) -> Option<Self> {
-        self.naming(WITH_STRAGGLER, straggler)
-    }
-
-    fn naming(&self, kind: u8, earlier: Key) -> Option<Self> {
-        let (sent_at, id) = (earlier.sent_at.0.to_be_bytes(), earlier.id.0);
-        let bytes = [&[kind][..], &self.topic.0, &sent_at, &id, self.bare()].concat();
+        let (sent_at, id) = (predecessor.sent_at.0.to_be_bytes(), predecessor.id.0);
+        let bytes = [&[WITH_PREDECESSOR][..], &self.topic.0, &sent_at, &id, self.bare()].concat();
         Self::with_id(self.id(), bytes.into()).ok()
     }
 

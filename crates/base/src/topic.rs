@@ -370,6 +370,8 @@ mod tests {
             let message = Message { predecessor: Some(key.into()), ..topic.open(&home).unwrap() };
             assert_eq!((named.topic(), topic.open(&named)), (record.topic(), Some(message)));
             assert_eq!(named.out_of_chapter(), record.out_of_chapter().and(home.after(key)));
+            let older = Record::parse([&[5], &named.bytes()[1..]].concat().into()).unwrap();
+            assert_eq!(topic.open(&older), topic.open(&named));
         }
         let mut elsewhere = home.after(key).unwrap().bytes().to_vec();
         elsewhere[1] ^= 1;

@@ -32,13 +32,21 @@ pub trait Host {
     fn after_shown(&self, room: RoomId, stamp: Stamp) -> Stamp;
     fn note_shown(&self, room: RoomId, sent_at: Stamp);
     /// Signs and encrypts a payload in the node's name.
-    fn seal(&self, topic: Topic, sent_at: Stamp, payload: &[u8]) -> Result<Record, Refusal>;
+    fn seal(&self, letter: Letter) -> Result<Record, Refusal>;
     /// The same for payloads that are not too long, and whose times are new. They may share signatures.
-    fn seal_all(&self, drafts: Vec<(Topic, Stamp, &[u8])>) -> Vec<Record> {
-        let seal = |(topic, sent_at, payload)| self.seal(topic, sent_at, payload).expect("it fits");
-        drafts.into_iter().map(seal).collect()
+    fn seal_all(&self, letters: Vec<Letter>) -> Vec<Record> {
+        letters.into_iter().map(|it| self.seal(it).expect("it fits")).collect()
     }
 
     /// Does long `work` beside the engine.
     fn spawn(&self, name: &str, work: Box<dyn FnOnce() + Send>) -> io::Result<Task>;
+}
+
+/// What is to be sealed.
+pub struct Letter<'a> {
+    pub topic: &'a Topic,
+    /// Streams keep the order of each, so one waits for no other.
+    pub sender: &'a str,
+    pub sent_at: Stamp,
+    pub payload: &'a [u8],
 }

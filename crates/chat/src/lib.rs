@@ -65,7 +65,7 @@ pub use call::{Call, Login};
 pub use chat_store::back_up as back_up_database;
 pub use engine::{Engine, Errand, Setup};
 pub use front::{Caller, Chat};
-pub use host::{Host, Task};
+pub use host::{Host, Letter, Task};
 pub use names::{find, handle};
 pub use reply::{Answer, Json};
 pub use words::{Labels, lines};

@@ -19,7 +19,7 @@ use rooms::{AccountId, ChannelId, Mark, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 use users::Siblings;
 
-use crate::host::{Driver, Host};
+use crate::host::{Driver, Host, Letter};
 use crate::tables::Table;
 
 /// The numbers of its calls. Tickets stay far below them.
@@ -244,7 +244,8 @@ impl Notes {
             return;
         }
         let (key, sent_at) = (self.host.users().key(), self.host.stamp(clock.wall()));
-        let record = self.host.seal(self.topic(driver, &key), sent_at, &key.seal_note(bytes));
+        let (topic, payload) = (&self.topic(driver, &key), &key.seal_note(bytes));
+        let record = self.host.seal(Letter { topic, sender: "", sent_at, payload });
         self.host.submit(PUBLISH, Command::Publish(record.expect("it is short enough")));
         self.publishing = Some(notes);
     }

@@ -59,12 +59,12 @@ impl Call {
 
 #[derive(Debug)]
 pub enum Command {
-    /// A record sealed with this node as its origin. Answered by [`Reply::Published`].
+    /// A record sealed with this node as its origin. Answered by [`Reply::Published`]. Streams give it
+    /// after its user's earlier ones, unless those fail.
     Publish(Record),
-    /// The same, but streams give it after the session's earlier ones of this kind, unless those fail.
-    /// It may wait a round trip for that.
-    PublishInTurn(Record),
-    /// A [`Command::Publish`] that may have been tried before, perhaps in an earlier run. It reaches the
+    /// The same for the sender with this number, where several share a user.
+    PublishAs(u64, Record),
+    /// A [`Command::Publish`] that is known to have been tried before, perhaps in an earlier run. It reaches the
     /// streams that have begun since, and may wait some seconds for that.
     Retry(Record),
     /// Answered by [`Reply::Page`]. With `partial`, one keeper is enough if no more answer.
@@ -115,6 +115,18 @@ pub enum Command {
     /// Has this store bring in those of these messages that the network lacks. They are up to
     /// [`MAX_IMPORT`] records of one topic or chapter. Answered by [`Reply::Imported`].
     Import(Vec<(Record, base::Stamp)>),
+}
+
+impl Command {
+    /// What it publishes, if anything.
+    pub fn published(&self) -> Option<&Record> {
+        match self {
+            Self::Publish(record) | Self::PublishAs(_, record) | Self::Retry(record) => {
+                Some(record)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

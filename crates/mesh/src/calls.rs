@@ -39,7 +39,7 @@ pub struct OpenCalls {
 impl OpenCalls {
     pub fn on_command(&mut self, call: Call, command: &Command) {
         match command {
-            Command::Publish(_) | Command::PublishInTurn(_) => self.add(call, Owed::Published),
+            _ if command.published().is_some() => self.add(call, Owed::Published),
             Command::History { .. } | Command::More { .. } => self.add(call, Owed::Page),
             // It takes the place of an earlier one.
             Command::Subscribe { .. } | Command::Listen { .. } => {

@@ -11,6 +11,7 @@ mod clocks;
 mod core;
 mod health;
 mod keeper;
+mod lines;
 mod link;
 mod machine;
 mod order;
@@ -21,7 +22,6 @@ mod standstill;
 mod streams;
 mod timers;
 mod transfer;
-mod turns;
 mod wire;
 
 pub use api::*;

@@ -275,12 +275,7 @@ impl Shell {
             && let Some((_, call, command)) = self.commands.pop_front()
         {
             spent += EVENT_COST;
-            if let Command::Publish(record)
-            | Command::PublishInTurn(record)
-            | Command::Retry(record) = &command
-            {
-                spent += record.bytes().len();
-            }
+            spent += command.published().map_or(0, |record| record.bytes().len());
             self.handle(Input::Command { call, command });
         }
     }

@@ -105,8 +105,9 @@ impl chat::Host for Host {
         self.shown.note(self.clock.wall(), TopicId(room.0.0), sent_at);
     }
 
-    fn seal(&self, topic: Topic, sent_at: Stamp, payload: &[u8]) -> Result<Record, Refusal> {
-        let draft = Draft { origin: self.id(), sent_at, salt: 0, sender: "", payload };
+    fn seal(&self, letter: chat::Letter) -> Result<Record, Refusal> {
+        let chat::Letter { topic, sender, sent_at, payload } = letter;
+        let draft = Draft { origin: self.id(), sent_at, salt: 0, sender, payload };
         topic.seal(draft, &self.identity).map_err(invalid)
     }
 

@@ -28,16 +28,19 @@ impl Charge {
 
 impl Session {
     /// Counts the try that call `number` is, unless it only repeats one of this `message`.
-    pub(super) fn charge(&mut self, number: u64, message: Option<Key>, payload: usize) {
-        let is_repeat =
-            message.is_some_and(|it| !self.service.tries.lock().add(clock::now().instant, it.id));
-        let Some(Wait::Publish { charge, .. }) = self.wait_of(number) else { return };
+    /// Returns whether an earlier one may have left.
+    pub(super) fn charge(&mut self, number: u64, message: Option<Key>, payload: usize) -> bool {
+        let (counts, was_tried) = message
+            .map_or((true, false), |it| self.service.tries.lock().add(clock::now().instant, it.id));
+        let is_repeat = !counts;
+        let Some(Wait::Publish { charge, .. }) = self.wait_of(number) else { return was_tried };
         (charge.bytes, charge.is_repeat) = (MESSAGE_OVERHEAD + payload, is_repeat);
         let Charge { place, bytes, .. } = *charge;
         if !is_repeat {
             self.user.usage.add(Kind::Publish, bytes);
             self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, bytes as i64);
         }
+        was_tried
     }
 
     /// See [`mesh::Reply::Tried`].
@@ -58,8 +61,8 @@ impl Session {
     /// Gives back what a try that has failed need not count for. One that `may_go_on` has not been answered.
     pub(super) fn refund(&mut self, number: u64, may_go_on: bool) {
         let Some(&mut Wait::Publish { charge, message, .. }) = self.wait_of(number) else { return };
-        let Charge { place, bytes, may_be_kept, .. } = charge;
-        if self.service.tries.lock().take_back(message.id, may_be_kept || may_go_on) {
+        let Charge { place, bytes, may_be_kept, has_left, .. } = charge;
+        if self.service.tries.lock().take_back(message.id, may_be_kept || may_go_on, has_left) {
             self.user.usage.refund(bytes);
             self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, -(bytes as i64));
         }

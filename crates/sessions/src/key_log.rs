@@ -80,8 +80,8 @@ pub struct Outgoing {
     pub record: Record,
     pub key: Option<(KeyId, Digest)>,
     pub is_numbered: bool,
-    /// Makes the command that says what kind of try it is.
-    pub kind: fn(Record) -> Command,
+    /// An earlier try may have left this node.
+    pub was_tried: bool,
 }
 
 impl Outgoing {
@@ -90,7 +90,7 @@ impl Outgoing {
     }
 
     pub fn command(self) -> (Call, Command) {
-        (self.call, (self.kind)(self.record))
+        (self.call, if self.was_tried { Command::Retry } else { Command::Publish }(self.record))
     }
 }
 
@@ -173,7 +173,7 @@ impl Keys {
             None => {
                 let sent_at = time(now)?;
                 table.insert(key, sent_at, digest, now);
-                Ok(Known { sent_at, digest, copies: None })
+                Ok(Known { sent_at, digest, copies: None, has_left: false })
             }
         }
     }
@@ -534,7 +534,7 @@ mod tests {
                     record: record.clone(),
                     key,
                     is_numbered: false,
-                    kind: Command::Publish,
+                    was_tried: false,
                 },
                 Arc::default(),
             )

@@ -53,6 +53,8 @@ pub struct Known {
     pub digest: Digest,
     /// `None` until the message is acknowledged.
     pub copies: Option<ArrayVec<NodeId, COPIES>>,
+    /// A try may have left this node.
+    pub has_left: bool,
 }
 
 #[derive(Default)]
@@ -97,11 +99,16 @@ impl KeyTable {
         let sent_at = entry.sent_at(generation.base);
         let age = reckon(generation.opened, now.instant) - sent_at;
         // A new stamp makes a new message, so the old must be wrong, and must be stored nowhere.
-        let is_void =
-            entry.copies[..2] == [UNKNOWN, 0] && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
+        let has_left = entry.copies[..2] != [UNKNOWN, 0];
+        let is_void = !has_left && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
         let store = |&index: &u16| self.stores.get_index(index.into()).copied();
         let copies = entry.copies.iter().map(store).collect();
-        (age <= RETRY_WINDOW && !is_void).then_some(Known { sent_at, digest: entry.digest, copies })
+        (age <= RETRY_WINDOW && !is_void).then_some(Known {
+            sent_at,
+            digest: entry.digest,
+            copies,
+            has_left,
+        })
     }
 
     pub fn insert(&mut self, key: KeyId, sent_at: Stamp, digest: Digest, now: Now) {
@@ -193,7 +200,13 @@ mod tests {
             } else {
                 let digest = rng.u128(..).to_le_bytes();
                 table.insert(key, now.wall, digest, now);
-                model.insert(key, (now.instant, Known { sent_at: now.wall, digest, copies: None }));
+                model.insert(
+                    key,
+                    (
+                        now.instant,
+                        Known { sent_at: now.wall, digest, copies: None, has_left: true },
+                    ),
+                );
             }
             table.expire(now.instant);
             assert!(table.generations.len() <= 7);
@@ -213,7 +226,8 @@ mod tests {
         table.insert(key, next.wall, [2; 16], next);
         table.count_try(key, first.wall, -1);
         table.acknowledge(key, first.wall, &[NodeId([1; 32]); COPIES]);
-        let unanswered = Known { sent_at: next.wall, digest: [2; 16], copies: None };
+        let unanswered =
+            Known { sent_at: next.wall, digest: [2; 16], copies: None, has_left: true };
         assert_eq!(table.get(key, Now { wall: next.wall + HOUR, ..next }), Some(unanswered));
     }
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Now, Record, Stamp, Topic, TopicId};
+use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Now, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal, invalid};
 use foldhash::HashSet;
-use mesh::{Call, Command};
+use mesh::Call;
 use users::Kind;
 
 use super::charges::Charge;
@@ -41,7 +41,7 @@ struct Dating {
     sent_at: Stamp,
     salt: u32,
     number: Option<Number>,
-    kind: fn(Record) -> Command,
+    was_tried: bool,
 }
 
 /// Those that wait for the session's flush.
@@ -70,10 +70,10 @@ impl Publishes {
         topic: TopicId,
         time: Time,
     ) -> Result<Dating, Refusal> {
-        let (sent_at, salt, number, kind): (_, _, _, fn(_) -> _) = match time {
+        let (sent_at, salt, number, was_tried) = match time {
             Time::Node => {
                 let sent_at = service.stamp(now.wall, topic);
-                (sent_at, service.topics.salt(sent_at), None, Command::Publish)
+                (sent_at, service.topics.salt(sent_at), None, false)
             }
             Time::Retry(first_run) => {
                 service.keys.vouch(now, first_run)?;
@@ -81,22 +81,20 @@ impl Publishes {
             }
             Time::FirstTry(stamp) => {
                 let sent_at = self.check(service, now.wall, topic, stamp, true)?;
-                (sent_at, stamp.salt, None, Command::PublishInTurn)
+                (sent_at, stamp.salt, None, false)
             }
-            // It may have come before, in an earlier run too.
             Time::Stamp(stamp) => {
                 let sent_at = self.check(service, now.wall, topic, stamp, false)?;
-                (sent_at, stamp.salt, None, Command::Retry)
+                (sent_at, stamp.salt, None, service.hub.shown.is_from_earlier_run(topic, sent_at))
             }
             Time::Numbered(sequence) => {
                 let number = Number::new(user, &sequence);
                 let time = |after: Stamp| service.stamp(now.wall, topic).max(Stamp(after.0 + 1));
                 let claim = service.keys.claim_number(now, (number, &sequence), time)?;
-                let kind = if claim.is_retry { Command::Retry } else { Command::PublishInTurn };
-                (claim.sent_at, number.salt(), Some(number), kind)
+                (claim.sent_at, number.salt(), Some(number), claim.is_retry)
             }
         };
-        Ok(Dating { sent_at, salt, number, kind })
+        Ok(Dating { sent_at, salt, number, was_tried })
     }
 
     /// A client's stamp is never changed, or a retry would be another message.
@@ -201,7 +199,7 @@ impl Session {
                     record,
                     key: None,
                     is_numbered: false,
-                    kind: Command::Publish,
+                    was_tried: false,
                 });
             }
         }
@@ -226,14 +224,15 @@ impl Session {
                 self.service.topics.seal_alone(topic, self.draft(it.sent_at, it.salt, payload))?,
             ))
         });
-        let (Dating { number, kind, .. }, record) =
+        let (Dating { number, was_tried, .. }, record) =
             sealed.inspect_err(|_| _ = self.finish(call.number))?;
         let message = record.key();
         *self.wait_of(call.number).expect("it has just begun") =
             awaited(tag, topic_id, message, None, number);
-        self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
+        let repeatable = (!matches!(time, Time::Node)).then_some(message);
+        let was_tried = self.charge(call.number, repeatable, payload.len()) || was_tried;
         let is_numbered = number.is_some();
-        self.publishes.signed.push(Outgoing { call, record, key: None, is_numbered, kind });
+        self.publishes.signed.push(Outgoing { call, record, key: None, is_numbered, was_tried });
         Ok(message)
     }
 
@@ -257,12 +256,12 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.key, topic.id(), key);
-        let (mut number, mut kind): (_, fn(_) -> _) = (None, Command::Retry);
+        let (mut number, mut was_tried) = (None, false);
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| {
             let dating =
                 self.publishes.date((&self.service, &self.user.key), now, topic.id(), time)?;
-            (number, kind) = (dating.number, dating.kind);
+            (number, was_tried) = (dating.number, dating.was_tried);
             Ok(dating.sent_at)
         };
         let known = self.service.keys.claim(key, payload, time)?;
@@ -280,7 +279,7 @@ impl Session {
             record,
             key: Some((key, known.digest)),
             is_numbered: number.is_some(),
-            kind,
+            was_tried: was_tried || known.has_left,
         });
         Ok(())
     }

@@ -24,11 +24,13 @@ struct Count {
     tries: u16,
     /// but the first stays if some keeper may hold the message.
     is_kept: bool,
+    /// One that was refused had left this node.
+    has_left: bool,
 }
 
 impl Tries {
-    /// Returns whether this try counts.
-    pub fn add(&mut self, now: Instant, message: MessageId) -> bool {
+    /// Returns whether this try counts, and whether an earlier one may have left.
+    pub fn add(&mut self, now: Instant, message: MessageId) -> (bool, bool) {
         if now - self.began > RETRY_WINDOW || self.newer.len() >= GENERATION {
             (self.began, self.older) = (now, std::mem::take(&mut self.newer));
         }
@@ -36,16 +38,17 @@ impl Tries {
         let count =
             self.newer.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or_default());
         count.tries = count.tries.saturating_add(1);
-        counts(count.tries)
+        (counts(count.tries), count.tries > 1 || count.has_left)
     }
 
     /// A try has been refused. Returns whether something that had counted no longer does.
-    pub fn take_back(&mut self, message: MessageId, may_be_kept: bool) -> bool {
+    pub fn take_back(&mut self, message: MessageId, may_be_kept: bool, has_left: bool) -> bool {
         let id = start(message);
         let Some(count) = self.newer.get_mut(&id).or(self.older.get_mut(&id)) else {
             return !may_be_kept;
         };
         count.is_kept |= may_be_kept;
+        count.has_left |= has_left;
         if count.tries <= u16::from(count.is_kept) {
             return false;
         }

@@ -157,7 +157,8 @@ fn publish(
     let tried = keyed.map_or(Ok(None), |(room, id)| timeline.first_try(room, id))?;
     let (first_try, is_stored) = (tried.map(|it| it.0), tried.is_some_and(|it| it.1));
     let gone = || Refusal::new(Code::Unauthorized, "the account's user has been revoked");
-    let publish = |payer| uplink.publish(ticket, payer, topic, payload, first_try, is_stored);
+    let publish =
+        |user| uplink.publish(ticket, (payer, user), topic, payload, first_try, is_stored);
     match (accounts.user(payer).ok_or_else(gone).and_then(publish), keyed, first_try) {
         (Ok(at), Some((room, id)), None) => timeline.note_try(room, id, at)?,
         (Ok(_), ..) => {}

@@ -19,7 +19,7 @@ use users::Users;
 
 use crate::damage;
 use crate::engine::{Engine, Errand, Setup};
-use crate::host::{Host, Task};
+use crate::host::{Host, Letter, Task};
 
 /// The pause after a failure of the disk.
 const REST: Duration = Duration::from_secs(2);
@@ -108,9 +108,9 @@ struct Node {
 }
 
 impl Node {
-    fn draft<'a>(&self, sent_at: Stamp, payload: &'a [u8]) -> Draft<'a> {
+    fn draft<'a>(&self, Letter { sender, sent_at, payload, .. }: Letter<'a>) -> Draft<'a> {
         let Service { id, topics, .. } = &*self.service;
-        Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload }
+        Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender, payload }
     }
 }
 
@@ -151,14 +151,14 @@ impl Host for Node {
         self.service.hub.shown.note(self.clock.wall(), as_topic(room), sent_at);
     }
 
-    fn seal(&self, topic: Topic, sent_at: Stamp, payload: &[u8]) -> Result<Record, Refusal> {
-        self.service.topics.seal_alone(topic, self.draft(sent_at, payload))
+    fn seal(&self, letter: Letter) -> Result<Record, Refusal> {
+        self.service.topics.seal_alone(letter.topic.clone(), self.draft(letter))
     }
 
-    fn seal_all(&self, drafts: Vec<(Topic, Stamp, &[u8])>) -> Vec<Record> {
+    fn seal_all(&self, letters: Vec<Letter>) -> Vec<Record> {
         let (topics, mut batch, mut records) = (&self.service.topics, Batch::default(), Vec::new());
-        for (topic, sent_at, payload) in drafts {
-            batch.add(topic, self.draft(sent_at, payload)).expect("it fits");
+        for letter in letters {
+            batch.add(letter.topic.clone(), self.draft(letter)).expect("it fits");
             if batch.is_full() {
                 records.extend(topics.seal(&mut batch));
             }

@@ -17,7 +17,7 @@ use rooms::{AccountId, Extent, Network, RoomId, Subject, Ticket};
 use sessions::{MESSAGE_OVERHEAD, refused, size};
 use users::{Kind, RingPosition, User};
 
-use crate::host::{Driver, Host};
+use crate::host::{Driver, Host, Letter};
 use reads::Reads;
 use reserve::Reserves;
 
@@ -33,7 +33,7 @@ pub struct Uplink {
     /// By the numbers of their tickets.
     calls: Map<u64, (Ticket, RingPosition, Work)>,
     /// They leave once the times of their first tries are on the disk.
-    publishes: Vec<(u64, Outgoing)>,
+    publishes: Vec<(u64, Sender, Outgoing)>,
     /// By a payer's key, and whether a call has begun them.
     reads: Reads<(Option<String>, bool), Subject, Command>,
     /// The streams that have been ended, while what they had brought still waits.
@@ -47,15 +47,31 @@ pub struct Uplink {
     probed: Instant,
 }
 
+/// The account that a record is published for. In a room, each has a line of its own, so none waits for another.
+#[derive(Clone, Copy)]
+struct Sender(u64);
+
+impl Sender {
+    /// Its number is no user's.
+    fn of(account: AccountId) -> Self {
+        Self(account.0.prefix() | 1 << 63)
+    }
+
+    /// Nor is its name.
+    fn name(self) -> String {
+        format!("#{:x}", self.0)
+    }
+}
+
 enum Outgoing {
     Sealed(Record),
     /// It will share a signature with others.
-    Draft(Topic, Stamp, Bytes),
+    Draft(Topic, String, Stamp, Bytes),
 }
 
 enum Work {
     /// With the time that it gets, and what to send if the keepers refuse that.
-    Publish(Charge, Stamp, Option<Box<Record>>),
+    Publish(Charge, Stamp, Option<(Sender, Box<Record>)>),
     /// With the cursor that it is to reach.
     Read(Option<Box<Cursor>>),
     Follow,
@@ -140,7 +156,7 @@ impl Uplink {
     pub fn publish(
         &mut self,
         ticket: Ticket,
-        payer: Arc<User>,
+        (account, payer): (AccountId, Arc<User>),
         topic: Topic,
         payload: Bytes,
         first_try: Option<Stamp>,
@@ -150,22 +166,27 @@ impl Uplink {
         let (now, place) = (self.host.clock().wall(), topic.id().into());
         let own = self.host.stamp(now);
         let sent_at = ticket.room().map_or(own, |room| self.host.after_shown(room, own));
-        let seal = |sent_at| self.host.seal(topic.clone(), sent_at, &payload);
+        let sender = Sender::of(account);
+        let name = sender.name();
+        let seal = |sent_at| {
+            self.host.seal(Letter { topic: &topic, sender: &name, sent_at, payload: &payload })
+        };
         // A copy with an earlier time would date the message back. Keepers take a time that they have
         // taken before, or that is only a little ahead. Of any other, only they can say which clock was wrong.
         let most = mesh::MAX_AHEAD + if is_stored { mesh::MAX_BEHIND } else { Default::default() };
-        let fallback = (first_try > Some(own + most)).then(|| seal(sent_at).map(Box::new));
+        let fallback =
+            (first_try > Some(own + most)).then(|| seal(sent_at).map(|it| (sender, Box::new(it))));
         let fallback = fallback.transpose()?;
         let outgoing = match first_try {
             None if payload.len() <= MAX_PAYLOAD => {
-                Outgoing::Draft(topic, sent_at, payload.clone())
+                Outgoing::Draft(topic, name, sent_at, payload.clone())
             }
             _ => Outgoing::Sealed(seal(sent_at.max(first_try.unwrap_or_default()))?),
         };
         let bytes = MESSAGE_OVERHEAD + payload.len();
         self.admit(ticket, std::slice::from_ref(&payer), Kind::Publish, place, bytes)?;
         let charge = Charge::unchecked(payer, place, &payload, now);
-        self.publishes.push((ticket.number, outgoing));
+        self.publishes.push((ticket.number, sender, outgoing));
         let sent_at = first_try.unwrap_or(sent_at);
         let work = Work::Publish(charge, sent_at, fallback);
         self.calls.insert(ticket.number, (ticket, place, work));
@@ -193,19 +214,19 @@ impl Uplink {
     }
 
     pub fn release(&mut self) {
-        let drafts = self.publishes.iter().filter_map(|(_, it)| match it {
-            Outgoing::Draft(topic, sent_at, payload) => {
-                Some((topic.clone(), *sent_at, &payload[..]))
+        let drafts = self.publishes.iter().filter_map(|(.., it)| match it {
+            Outgoing::Draft(topic, sender, sent_at, payload) => {
+                Some(Letter { topic, sender, sent_at: *sent_at, payload })
             }
             Outgoing::Sealed(_) => None,
         });
         let mut sealed = self.host.seal_all(drafts.collect()).into_iter();
-        for (number, outgoing) in std::mem::take(&mut self.publishes) {
+        for (number, sender, outgoing) in std::mem::take(&mut self.publishes) {
             let record = match outgoing {
                 Outgoing::Sealed(record) => record,
                 Outgoing::Draft(..) => sealed.next().expect("each draft has its record"),
             };
-            self.submit(number, Command::Publish(record));
+            self.submit(number, Command::PublishAs(sender.0, record));
         }
     }
 
@@ -314,9 +335,9 @@ impl Uplink {
                 Reply::Published(Err(WrongTime | MaybeStored | BadClock)),
                 Work::Publish(_, sent_at, fallback @ Some(_)),
             ) => {
-                let record = *fallback.take().expect("it has just matched");
+                let (sender, record) = fallback.take().expect("it has just matched");
                 *sent_at = record.sent_at();
-                return self.submit(number, Command::Publish(record));
+                return self.submit(number, Command::PublishAs(sender.0, *record));
             }
             (Reply::Published(result), Work::Publish(charge, sent_at, _)) => {
                 let result = result.map(|_| *sent_at).map_err(|it| charge.on_refusal(it, now));

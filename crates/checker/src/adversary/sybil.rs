@@ -67,9 +67,7 @@ impl Filter for Sybil {
 
 fn refusal_of(command: &Command) -> Option<Reply> {
     match command {
-        Command::Publish(_) | Command::PublishInTurn(_) | Command::Retry(_) => {
-            Some(Reply::Published(Err(Refusal::Unreachable)))
-        }
+        _ if command.published().is_some() => Some(Reply::Published(Err(Refusal::Unreachable))),
         Command::History { .. } => Some(Reply::Page(Err(Refusal::Unreachable))),
         _ => None,
     }

@@ -137,7 +137,7 @@ impl Core {
             Command::History { topic, start, limit, .. } if is_spared(topic.id()) => {
                 Reply::Page(Ok(self.log(topic.id()).page(&topic, start, limit).into()))
             }
-            Command::Publish(record) | Command::PublishInTurn(record) | Command::Retry(record) => {
+            Command::Publish(record) | Command::PublishAs(_, record) | Command::Retry(record) => {
                 let verdict = self.publish_refusal.map_or(verdict, Err);
                 self.publishes += 1;
                 if self.black_hole == Some(record.topic()) {

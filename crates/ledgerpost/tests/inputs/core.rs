@@ -90,7 +90,11 @@ fn forged_record(
     let record = if place.is_chapter() { record.in_chapter(place) } else { record };
     let earlier = Key { sent_at: earlier, id: MessageId([rng.u8(..); 16]) };
     let earlier = pick(rng, &[earlier, record.key(), Key::MIN, Key::MAX]);
-    pick(rng, &[None, record.after(earlier), record.after_straggler(earlier)]).unwrap_or(record)
+    let named = record.after(earlier);
+    // Earlier releases also began that envelope with this byte.
+    let older =
+        named.as_ref().and_then(|it| Record::parse([&[5], &it.bytes()[1..]].concat().into()).ok());
+    pick(rng, &[None, named, older]).unwrap_or(record)
 }
 
 fn survives(seed: u64) {

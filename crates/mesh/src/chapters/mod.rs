@@ -26,7 +26,7 @@ mod writes;
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Key, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
+use base::{GROUP, Instant, Key, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
 use membership::Directory;
 
 use self::book::Book;
@@ -40,7 +40,6 @@ use self::writes::Writes;
 use crate::api::{Call, Command, DEADLINE, Page, Reply, Start};
 use crate::client::{Outset, Unplaced};
 use crate::keeper::Alarm;
-use crate::order::Senders;
 use crate::streams::{Archivist, Handover};
 use crate::wire::chapter::{Leases, Terms};
 use crate::wire::cursor::Cursor;
@@ -108,13 +107,9 @@ impl Chapters {
         }
     }
 
-    /// They are here since what a record names depends on the part that it goes to.
-    pub fn senders(&self) -> &Senders {
-        &self.writes.senders
-    }
-
-    pub fn senders_mut(&mut self) -> &mut Senders {
-        &mut self.writes.senders
+    /// Whether this node knows that `topic` may have chapters.
+    pub fn has_book(&self, topic: TopicId) -> bool {
+        self.books.contains_key(&topic)
     }
 
     /// Returns what the parts below are to do with a user's command, if anything.
@@ -126,12 +121,6 @@ impl Chapters {
     ) -> Option<Command> {
         let now = cx.now;
         match command {
-            Command::Publish(record) => {
-                let has_chapters = self.books.contains_key(&record.topic());
-                self.senders_mut().begin(now.instant, call, &record, has_chapters);
-                let placed = self.place(cx, call, record);
-                Some(Command::Publish(self.senders_mut().envelop(now.instant, call, placed)))
-            }
             Command::History { topic, start, limit, max_bytes, partial } => {
                 let deadline = now.instant + DEADLINE;
                 let request = Request {
@@ -232,14 +221,7 @@ impl Chapters {
         match reply {
             Reply::Published(result) => {
                 let Self { writes, books, calls, .. } = self;
-                let result = writes.on_published(now, (books, calls), call, result)?;
-                if let Ok(published) = &result {
-                    writes.senders.on_acknowledged(now, call, |part| {
-                        let keepers = &cx.directory.group(part.prefix()).keepers;
-                        !keepers.iter().take(COPIES).all(|it| published.copies.contains(it))
-                    });
-                }
-                Some(Reply::Published(result))
+                writes.on_published(now, (books, calls), call, result).map(Reply::Published)
             }
             Reply::Page(result) => match self.plain.swap_remove(&call) {
                 Some((request, delay)) if result.as_ref().is_ok_and(|it| it.signs.has_chapters) => {
@@ -425,10 +407,10 @@ impl Chapters {
             || self.books.get(&topic.id()).is_some_and(|book| book.chapters().len() > 0)
     }
 
-    fn place(&mut self, cx: &Context, call: Call, record: Record) -> Record {
+    pub fn place(&mut self, cx: &Context, call: Call, record: Record, deadline: Instant) -> Record {
         let Some(book) = self.books.get(&record.topic()) else { return record };
         let now = cx.now.instant;
-        let placed = self.writes.place(now, (book, cx.directory), (call, &record), now + DEADLINE);
+        let placed = self.writes.place(now, (book, cx.directory), (call, &record), deadline);
         self.handle_hint(cx.now, call, record.topic());
         placed.unwrap_or(record)
     }

@@ -10,7 +10,6 @@ use super::calls::{Action, Calls};
 use super::strays::{Closing, Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
-use crate::order::Senders;
 use crate::wire::chapter::MARGIN;
 
 /// A chapter that has failed a publish gets no other for this long.
@@ -25,7 +24,6 @@ pub struct Writes {
     /// For those with a wild time: their deadlines, and the chapters that have refused them.
     searched: Map<Call, (Instant, Set<TopicId>)>,
     pub strays: Strays,
-    pub senders: Senders,
 }
 
 struct Placed {
@@ -58,7 +56,8 @@ impl Writes {
         let keepers = directory.group(chapter.prefix()).keepers.clone();
         let target = Target { chapter, closes: Closing::At(closes), keepers };
         self.placed.insert(call, Placed { record: record.clone(), target, closes, deadline });
-        record.in_chapter(chapter)
+        let placed = record.in_chapter(chapter);
+        record.named().and_then(|it| placed.after(it)).unwrap_or(placed)
     }
 
     /// Returns the user's answer, unless the publish goes home: since it came too late for its
@@ -84,8 +83,7 @@ impl Writes {
         if is_late || result.is_err() {
             let is_for_load = result.as_ref().is_err_and(|it| it.is_for_load());
             let note = if is_for_load { Note::Deferred } else { Note::Due };
-            let at_home = self.senders.envelop(now, call, record.clone());
-            self.strays.add((call, &at_home), target, deadline, note);
+            self.strays.add((call, &record), target, deadline, note);
         }
         let (reason, until) = match result {
             Ok(_) if is_late => (Refusal::StaleView, Instant::MAX),
@@ -101,7 +99,6 @@ impl Writes {
         if now >= deadline {
             return Some(Err(reason));
         }
-        let record = self.senders.envelop(now, call, record);
         calls.push(Action::Republish { call, record, deadline });
         None
     }
@@ -129,8 +126,7 @@ impl Writes {
             } else {
                 self.place(now, (book, directory), (call, &record), deadline)
             };
-            if let Some(placed) = placed {
-                let record = self.senders.envelop(now, call, placed);
+            if let Some(record) = placed {
                 calls.push(Action::Republish { call, record, deadline });
             } else {
                 calls.reply(call, Reply::Published(Err(reason)));
@@ -146,7 +142,6 @@ impl Writes {
                 if late.reason == Refusal::Full { late.reason } else { Refusal::Unreachable };
             calls.reply(late.call, Reply::Published(Err(reason)));
         }
-        self.senders.tick(now);
         self.searched.retain(|_, (deadline, _)| now < *deadline);
         self.placed.shrink_to(2 * self.placed.len() + 8);
     }

@@ -151,11 +151,7 @@ impl<P: Publishers> Errands<P> {
     }
 
     fn pass(&mut self, cx: &mut Context, number: u64) {
-        let Entry { purpose, errand, stage, .. } = &mut *self.table[&number];
-        *stage = Stage::Counted;
-        if let (Some(calls), Work::Store(bundle)) = (purpose.calls(), &mut errand.task.work) {
-            bundle.replace(|at, record| cx.senders.renamed(calls[at], record));
-        }
+        self.table[&number].stage = Stage::Counted;
         self.attempt(cx, number);
     }
 

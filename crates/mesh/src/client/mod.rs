@@ -11,7 +11,6 @@ mod history;
 mod probe;
 mod publish;
 mod quorum;
-mod retries;
 mod traces;
 
 use std::collections::VecDeque;
@@ -29,12 +28,11 @@ use self::history::{History, Outlook, Paging};
 use self::publish::{Bundler, Publish};
 use self::quorum::Whom;
 pub use self::quorum::read_quorum;
-use self::retries::{Retries, Retry};
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
+use crate::lines::Lines;
 use crate::machine::{LinkId, Sealed};
-use crate::order::Senders;
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
-use crate::wire::bundle::{Bundle, Filling};
+use crate::wire::bundle::Bundle;
 use crate::wire::chapter::Leases;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Read, Work};
@@ -53,7 +51,7 @@ pub struct Context<'a> {
     pub transfer: &'a mut Transfer,
     pub identity: &'a Identity,
     pub keys: &'a mut KeyCache,
-    pub senders: &'a Senders,
+    pub lines: &'a Lines,
     pub leases: &'a dyn Leases,
 }
 
@@ -91,6 +89,11 @@ pub enum Action {
         call: Call,
         may_be_kept: bool,
     },
+    /// A publish has failed, and may have arrived. It `is_late` if it has run out of time.
+    Missed {
+        call: Call,
+        is_late: bool,
+    },
     /// The topic of a user's publish may go on in chapters.
     HasChapters {
         call: Call,
@@ -126,8 +129,6 @@ pub struct Unplaced {
 enum Purpose {
     /// One call for each record.
     Publish(Vec<Call>),
-    /// Publishes that have spent some of their time [waiting](retries), and the first's [`Retry::cut_short`].
-    Retry(Vec<Call>, u8),
     History(Box<Paging>),
     Slice((u64, usize)),
     /// Another part, with its ticket.
@@ -140,7 +141,7 @@ enum Purpose {
 impl Publishers for Purpose {
     fn calls(&self) -> Option<&[Call]> {
         match self {
-            Self::Publish(calls) | Self::Retry(calls, _) => Some(calls),
+            Self::Publish(calls) => Some(calls),
             _ => None,
         }
     }
@@ -150,7 +151,6 @@ pub struct Client {
     rng: fastrand::Rng,
     errands: Errands<Purpose>,
     bundler: Bundler,
-    retries: Retries,
     history: History,
     sessions: Bursts,
     /// The standing queue of our own users' commands.
@@ -159,71 +159,29 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(now: Now, mut rng: fastrand::Rng) -> Self {
+    pub fn new(mut rng: fastrand::Rng) -> Self {
         let (bundler, sessions, delay, actions) = Default::default();
         let errands = Errands::new(rng.u32(..));
         let history = History::new(rng.clone().fork());
-        Self {
-            rng,
-            errands,
-            bundler,
-            retries: Retries::new(now.instant),
-            history,
-            sessions,
-            delay,
-            actions,
-        }
+        Self { rng, errands, bundler, history, sessions, delay, actions }
     }
 
-    pub fn publish(&mut self, cx: &mut Context, call: Call, record: Record) {
-        let deadline = cx.net.now + DEADLINE;
-        let Some(record) = self.admit_publish(cx, call, record, deadline) else { return };
-        let lane = self.lane(cx, record.topic(), Some(call));
-        if let Some(full) = self.bundler.add(cx.net.directory, call, record, lane) {
-            self.start_publish(cx, full, deadline);
-        }
-    }
-
-    /// Call before the publish of a [`Command::Retry`](crate::Command::Retry).
-    pub fn announce_retry(&mut self, now: Now, record: &Record) {
-        self.retries.announce(now, record.key());
-    }
-
-    /// Publishes in one bundle, as far as they have one place and fit.
-    pub fn publish_together(
+    /// One that `follows` another of its flight shares that one's bundle if it fits.
+    pub fn publish(
         &mut self,
         cx: &mut Context,
-        publishes: Vec<(Call, Record)>,
+        (call, record): (Call, Record),
         deadline: Instant,
+        follows: bool,
     ) {
-        let admit = |(call, record)| Some((call, self.admit_publish(cx, call, record, deadline)?));
-        let mut rest: VecDeque<_> = publishes.into_iter().filter_map(admit).collect();
-        while let Some((call, first)) = rest.pop_front() {
-            let (place, mut calls, mut records) = (first.topic(), vec![call], Filling::new(first));
-            let mut add =
-                |it: &Record| it.topic() == place && records.add(it.clone(), usize::MAX).is_ok();
-            while let Some((call, _)) = rest.pop_front_if(|it| add(&it.1)) {
-                calls.push(call);
-            }
-            let lane = self.lane(cx, place, Some(call));
-            self.start_publish(cx, Publish { calls, bundle: records.finish(), lane }, deadline);
-        }
-    }
-
-    /// Gives `record` back, unless it has been refused or must wait.
-    fn admit_publish(
-        &mut self,
-        cx: &mut Context,
-        call: Call,
-        record: Record,
-        deadline: Instant,
-    ) -> Option<Record> {
         self.sessions.on_request(cx.net.now, call.user());
         if let Err(reason) = self.admit(cx, record.topic()) {
-            self.reply(call, Reply::Published(Err(reason)));
-            return None;
+            return self.reply(call, Reply::Published(Err(reason)));
         }
-        self.retries.admit(cx.net.now, call, record, deadline)
+        let lane = self.lane(cx, record.topic(), Some(call));
+        if let Some(full) = self.bundler.add(&cx.net, (call, record), (lane, deadline), follows) {
+            self.start_publish(cx, full);
+        }
     }
 
     /// Reads a page of up to so many messages and bytes. A stream's comes from those `feeding` it.
@@ -292,8 +250,7 @@ impl Client {
         let lane = self.lane(cx, record.topic(), Some(call));
         self.start_publish(
             cx,
-            Publish { calls: vec![call], bundle: record.into(), lane },
-            deadline,
+            Publish { calls: vec![call], bundle: record.into(), lane, deadline },
         );
     }
 
@@ -342,16 +299,12 @@ impl Client {
     }
 
     pub fn next_wake(&self, now: Instant) -> Instant {
-        let next = self.errands.next_wake().min(self.retries.next_wake());
-        if self.bundler.is_empty() { next } else { now }
+        if self.bundler.is_empty() { self.errands.next_wake() } else { now }
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
-        while let Some(retry) = self.retries.take_due(cx.net.now) {
-            self.start_retry(cx, retry);
-        }
         for publish in self.bundler.take_all() {
-            self.start_publish(cx, publish, cx.net.now + DEADLINE);
+            self.start_publish(cx, publish);
         }
         self.errands.wake(cx);
     }
@@ -361,7 +314,6 @@ impl Client {
         let now = cx.net.now;
         self.errands.tick(now, cx.transfer.hidden_queue(), trip);
         self.history.tick(now);
-        self.retries.tick(now);
     }
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
@@ -441,29 +393,14 @@ impl Client {
         Task::new(work, whom, lane, deadline)
     }
 
-    fn start_publish(&mut self, cx: &mut Context, publish: Publish, deadline: Instant) {
-        let Publish { calls, bundle, lane } = publish;
-        let work = Work::Store(self.retries.mark(bundle));
-        let task = Task { gated: true, ..Task::new(work, Whom::Any, lane, deadline) };
+    fn start_publish(&mut self, cx: &mut Context, publish: Publish) {
+        let Publish { calls, mut bundle, lane, deadline } = publish;
+        if let Some(failed) = calls.iter().find_map(|it| cx.lines.failed_tries(*it)) {
+            bundle.mark_retry(failed);
+        }
+        let task =
+            Task { gated: true, ..Task::new(Work::Store(bundle), Whom::Any, lane, deadline) };
         self.errands.start(cx, Purpose::Publish(calls), task);
-    }
-
-    fn start_retry(&mut self, cx: &mut Context, retry: Retry) {
-        let Retry { call, deadline, cut_short, .. } = retry;
-        if retry.is_hopeless() {
-            return self.reply(call, Reply::Published(Err(Refusal::Unreachable)));
-        }
-        // Requests overtake each other, so those that have waited behind it share its own.
-        let (place, mut calls) = (retry.record.topic(), vec![call]);
-        let mut records = Filling::new(retry.record);
-        let mut add =
-            |it: &Record| it.topic() == place && records.add(it.clone(), usize::MAX).is_ok();
-        while let Some(next) = self.retries.take_follower(cx.net.now, call, &mut add) {
-            calls.push(next);
-        }
-        let work = Work::Store(self.retries.mark(records.finish()));
-        let task = self.task(cx, work, Whom::Any, deadline, Some(call));
-        self.errands.start(cx, Purpose::Retry(calls, cut_short), Task { gated: true, ..task });
     }
 
     fn in_history(&mut self, cx: &Context, call: impl FnOnce(&mut History, &Outlook)) {
@@ -485,22 +422,6 @@ impl Client {
         result: Result<(), Refusal>,
         given: Recall,
     ) {
-        if let (Work::Store(bundle), Err(_)) = (&errand.task.work, result)
-            && errand.traces.may_have_arrived()
-            && !matches!(purpose, Purpose::Watch(_))
-        {
-            let now = cx.net.now;
-            let is_late = now >= errand.task.deadline && errand.traces.awaits_answers();
-            let cut_short = match purpose {
-                Purpose::Retry(_, before) if is_late => before + 1,
-                _ => 0,
-            };
-            bundle.iter().for_each(|it| self.retries.on_failed(now, it, cut_short));
-        }
-        let purpose = match purpose {
-            Purpose::Retry(calls, _) => Purpose::Publish(calls),
-            other => other,
-        };
         match purpose {
             Purpose::Publish(calls)
                 if result == Err(Refusal::BadClock) && errand.quorum.is_undecided() =>
@@ -523,7 +444,7 @@ impl Client {
                 self.actions.push_back(Action::Consulted { call, findings, is_whole });
             }
             Purpose::Watch(topic) => self.actions.push_back(Action::Watched(topic, result)),
-            Purpose::Retry(..) | Purpose::Probe => {}
+            Purpose::Probe => {}
         }
     }
 
@@ -535,23 +456,24 @@ impl Client {
         result: Result<(), Refusal>,
     ) {
         let Work::Store(bundle) = &errand.task.work else { unreachable!("a publish stores") };
-        let (now, began) = (cx.net.now, errand.task.deadline - DEADLINE);
+        let (now, deadline) = (cx.net.now, errand.task.deadline);
+        let began = deadline - DEADLINE;
         if result.is_err() && errand.traces.has_cost() {
             let may_be_kept = errand.traces.may_be_kept();
             self.actions.extend(calls.iter().map(|&call| Action::Tried { call, may_be_kept }));
         }
+        if result.is_err() && errand.traces.may_have_arrived() {
+            let is_late = now >= deadline && errand.traces.awaits_answers();
+            self.actions.extend(calls.iter().map(|&call| Action::Missed { call, is_late }));
+        }
         // One record can bring these on a whole bundle, so each gets a try of its own.
         if let Err(Refusal::Full | Refusal::BadClock | Refusal::StaleView) = result
             && bundle.len() > 1
-            && cx.net.now < errand.task.deadline
+            && now < deadline
         {
             for (&call, record) in calls.iter().zip(bundle.iter()) {
                 let (calls, bundle) = (vec![call], record.clone().into());
-                self.start_publish(
-                    cx,
-                    Publish { calls, bundle, lane: errand.task.lane },
-                    errand.task.deadline,
-                );
+                self.start_publish(cx, Publish { calls, bundle, lane: errand.task.lane, deadline });
             }
             return;
         }
@@ -566,7 +488,7 @@ impl Client {
             (result, &bundle[..])
             && !topic.is_chapter()
         {
-            let (record, deadline) = (record.clone(), errand.task.deadline);
+            let record = record.clone();
             return self.actions.push_back(Action::Unplaced(Unplaced {
                 call,
                 record,

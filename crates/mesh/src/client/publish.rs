@@ -9,7 +9,8 @@ use base::{Instant, Map, Record};
 use ledger::Lane;
 use membership::Directory;
 
-use crate::api::Call;
+use crate::api::{Call, DEADLINE};
+use crate::transfer::Net;
 use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::frame::Work;
 
@@ -24,12 +25,14 @@ pub struct Publish {
     pub calls: Vec<Call>,
     pub bundle: Bundle,
     pub lane: Lane,
+    pub deadline: Instant,
 }
 
 #[derive(Default)]
 pub struct Bundler {
     /// By group, and whether they are hot: hot work is shed first, and must not take others with it.
-    gathered: Map<(u64, bool), Gathered>,
+    /// And by the seconds that they have waited, since a bundle has the least of its records' time.
+    gathered: Map<(u64, bool, u64), Gathered>,
     portion: Portion,
 }
 
@@ -38,30 +41,38 @@ struct Gathered {
     calls: Vec<Call>,
     records: Filling,
     lane: Lane,
+    deadline: Instant,
     /// The billed bytes that have left for this group since the last wake.
     gone: usize,
 }
 
 impl Gathered {
     fn finish(self) -> Publish {
-        Publish { calls: self.calls, bundle: self.records.finish(), lane: self.lane }
+        Publish {
+            calls: self.calls,
+            bundle: self.records.finish(),
+            lane: self.lane,
+            deadline: self.deadline,
+        }
     }
 }
 
 impl Bundler {
-    /// Returns the bundle that `record` did not fit into, which is to leave now.
+    /// Returns the bundle that `record` did not fit into, which is to leave now. If it `fills`, a bundle takes all that it can.
     pub fn add(
         &mut self,
-        directory: &Directory,
-        call: Call,
-        record: Record,
-        lane: Lane,
+        net: &Net,
+        (call, record): (Call, Record),
+        (lane, deadline): (Lane, Instant),
+        fills: bool,
     ) -> Option<Publish> {
-        let group = (group_of(directory, &record), lane == Lane::Hot);
+        let waited = (net.now + DEADLINE - deadline).as_secs();
+        let group = (group_of(net.directory, &record), lane == Lane::Hot, waited);
         let begin = |record, gone| Gathered {
             calls: vec![call],
             records: Filling::new(record),
             lane,
+            deadline,
             gone,
         };
         let Some(gathered) = self.gathered.get_mut(&group) else {
@@ -70,8 +81,10 @@ impl Bundler {
         };
         // A large burst fills its bundles before anything is acknowledged.
         let most = self.portion.billed_bytes().max(gathered.gone.saturating_sub(SLOW_START));
-        let Err(record) = gathered.records.add(record, most) else {
+        let Err(record) = gathered.records.add(record, if fills { usize::MAX } else { most })
+        else {
             gathered.calls.push(call);
+            gathered.deadline = gathered.deadline.min(deadline);
             return None;
         };
         let gone = gathered.gone + gathered.records.billed_bytes();

@@ -19,20 +19,14 @@ impl Core {
     }
 
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
-        let now = self.now.instant;
-        if let Command::Retry(record) = command {
-            self.client.announce_retry(self.now, &record);
-            self.chapters.senders_mut().note_retry(call);
-            return self.on_user_command(call, Command::Publish(record));
-        }
         self.calls.on_command(call, &command);
-        match command {
-            Command::PublishInTurn(record) => self.turns.add(now, call, record),
-            Command::Publish(record) if self.turns.has_waiting(call, record.topic()) => {
-                self.turns.add(now, call, record)
-            }
-            other => self.order_on_command(call, other),
-        }
+        let (sender, record, was_tried) = match command {
+            Command::Publish(record) => (call.user(), record, false),
+            Command::PublishAs(sender, record) => (sender, record, false),
+            Command::Retry(record) => (call.user(), record, true),
+            other => return self.order_on_command(call, other),
+        };
+        self.lines.add(self.now, (call, sender), record, was_tried);
     }
 
     pub(super) fn chapters_on_command(&mut self, call: Call, command: Command) {
@@ -82,9 +76,10 @@ impl Core {
     }
 
     pub(super) fn reply_to_user(&mut self, call: Call, mut reply: Reply) {
-        if let Reply::Published(_) = reply {
-            self.turns.on_answered(call);
-            self.chapters.senders_mut().on_refused(call);
+        if let Reply::Published(result) = &reply {
+            for sharer in self.lines.on_answered(self.now.instant, call, result.is_ok()) {
+                self.reply_to_user(sharer, Reply::Published(result.clone()));
+            }
         }
         if self.calls.on_reply(call, &reply) {
             self.ledger_on_reply(&mut reply);

@@ -1,6 +1,6 @@
 //! Routes this node's own publishes and reads.
 
-use base::{Instant, Message, NodeId, Record, Topic};
+use base::{Instant, Message, NodeId, Topic};
 
 use super::Core;
 use crate::api::{Call, Page, Reply, Start};
@@ -24,8 +24,8 @@ impl Core {
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
         let (id, wall, leases) = (*id, now.wall, &self.chapters);
-        let senders = self.chapters.senders();
-        let cx = Context { id, wall, informed, net, transfer, identity, keys, senders, leases };
+        let lines = &self.lines;
+        let cx = Context { id, wall, informed, net, transfer, identity, keys, lines, leases };
         (&mut self.client, cx, (&self.streams, &self.chapters))
     }
 
@@ -42,6 +42,7 @@ impl Core {
                 self.out.push(Output::Reply { call, reply: Reply::Tried { may_be_kept } })
             }
             Action::Tried { .. } => {}
+            Action::Missed { call, is_late } => self.lines.on_missed(call, is_late),
             Action::Open(sealed) => self.out.push(Output::Open(sealed)),
             Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
             Action::Stored { bundle, homes } => {
@@ -64,11 +65,6 @@ impl Core {
         true
     }
 
-    pub(super) fn client_next_wake(&self) -> Instant {
-        let now = self.now.instant;
-        if self.turns.has_flight() { now } else { self.client.next_wake(now) }
-    }
-
     pub(super) fn client_wake(&mut self) {
         let (client, mut cx, _) = self.client();
         client.wake(&mut cx);
@@ -83,22 +79,6 @@ impl Core {
     pub(super) fn client_on_outcome(&mut self, ticket: Ticket, outcome: Outcome) {
         let (client, mut cx, _) = self.client();
         client.handle_outcome(&mut cx, ticket, outcome);
-    }
-
-    /// Refuses the publish if not.
-    pub(super) fn may_publish(&mut self, call: Call) -> bool {
-        let verdict = self.clocks.check(self.now, &self.links, self.gossip.directory());
-        if let Err(reason) = verdict {
-            self.reply(call, Reply::Published(Err(reason)));
-        }
-        verdict.is_ok()
-    }
-
-    pub(super) fn on_publish(&mut self, call: Call, record: Record) {
-        if self.may_publish(call) {
-            let (client, mut cx, _) = self.client();
-            client.publish(&mut cx, call, record);
-        }
     }
 
     pub(super) fn on_history(

@@ -12,13 +12,13 @@ mod frames;
 mod gossip;
 mod keeper;
 mod ledger;
+mod lines;
 mod order;
 mod overlay;
 mod saved;
 mod status;
 mod streams;
 mod transfer;
-mod turns;
 mod twin;
 
 use std::sync::Arc;
@@ -39,15 +39,15 @@ use crate::clocks::Clocks;
 use crate::health::{Mismatch, Mismatches};
 use crate::keeper::Keeper;
 use crate::keeper::auditor::Auditor;
+use crate::lines::Lines;
 use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
-use crate::order::{Order, Senders};
+use crate::order::Order;
 use crate::overlay::Overlay;
 use crate::overlay::twin::Twin;
 use crate::standstill::Standstill;
 use crate::streams::Streams;
 use crate::transfer::Transfer;
-use crate::turns::Turns;
 use crate::wire::frame::Frame;
 use crate::wire::proof::KeyCache;
 
@@ -84,7 +84,7 @@ pub struct Core {
     chapters: Chapters,
     order: Order,
     calls: OpenCalls,
-    turns: Turns,
+    lines: Lines,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     now: Now,
@@ -111,7 +111,8 @@ impl Machine for Core {
         (self.next_tick)
             .min(self.overlay.next_wake())
             .min(self.transfer_next_wake())
-            .min(self.client_next_wake())
+            .min(self.lines.next_wake(self.now.instant))
+            .min(self.client.next_wake(self.now.instant))
             .min(self.bells.next_wake())
             .min(self.streams_next_wake())
             .min(self.order.next_wake())
@@ -122,7 +123,6 @@ impl Core {
     pub fn new(setup: Setup, now: Now) -> Self {
         let Setup { identity, charter, .. } = setup;
         let (id, mut saved) = (identity.id(), Saved(setup.saved));
-        let restarted = (!setup.is_new).then_some(now.instant);
         let mut ledger = Ledger::new(
             setup.ledger,
             identity.clone(),
@@ -161,7 +161,7 @@ impl Core {
         let mut transfer =
             Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         transfer.resume(saved.take(Shelf::Replays));
-        let client = Client::new(now, rng.fork());
+        let client = Client::new(rng.fork());
         let auditor = Auditor::new(rng.fork());
         let config = crate::overlay::Config {
             id,
@@ -209,17 +209,13 @@ impl Core {
                 .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
             order: Order::default(),
             calls: OpenCalls::default(),
-            turns: Turns::default(),
+            lines: Lines::new(now.instant, !setup.is_new),
 
             now,
             out: Vec::new(),
         };
-        saved.take(Shelf::Voided).iter().for_each(|it| core.save(Shelf::Voided, &it.0, None));
-        *core.chapters.senders_mut() = Senders::new(restarted);
-        if let Some(note) = saved.take_one(Shelf::Senders) {
-            // After a crash it would name messages that are no longer the last.
-            core.save(Shelf::Senders, &[], None);
-            core.chapters.senders_mut().resume(now, &note);
+        for shelf in [Shelf::Voided, Shelf::Senders] {
+            saved.take(shelf).iter().for_each(|it| core.save(shelf, &it.0, None));
         }
         core.overlay(Overlay::on_directory);
         core.twin.handle_start(now.instant, core.gossip.directory());
@@ -250,9 +246,6 @@ impl Core {
             Input::Stop => {
                 self.ledger.allowances_mut().save_all(now);
                 self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now));
-                if let Some(note) = self.chapters.senders().save(self.now) {
-                    self.save(Shelf::Senders, &[], Some(note));
-                }
             }
             Input::LinkUp { link, peer, address, dialed } => {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
@@ -337,8 +330,8 @@ impl Core {
 
     fn on_command(&mut self, call: Call, command: Command) {
         match command {
-            Command::Publish(record) | Command::PublishInTurn(record) | Command::Retry(record) => {
-                self.on_publish(call, record)
+            Command::Publish(_) | Command::PublishAs(..) | Command::Retry(_) => {
+                unreachable!("publishes go by their lines")
             }
             Command::History { topic, start, limit, max_bytes, partial } => {
                 self.on_history(call, topic, (start, limit, max_bytes), partial)
@@ -395,7 +388,7 @@ impl Core {
 
     fn on_wake(&mut self) {
         self.order_wake();
-        self.turns_wake();
+        self.lines_wake();
         self.client_wake();
         self.streams_wake();
         self.bells.wake(self.now.instant);
@@ -418,7 +411,7 @@ impl Core {
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
             self.order_tick();
-            self.turns_tick();
+            self.lines.tick(self.now.instant);
             self.calls_tick();
             self.overlay_tick();
             self.twin.tick(self.now.instant);

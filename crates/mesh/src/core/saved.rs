@@ -32,7 +32,7 @@ pub enum Shelf {
     Lineage = b'e',
     /// The rest of the key is a topic's id.
     Watchers = b'w',
-    /// Only release 0.4.0 wrote these, and a start removes them.
+    /// Only earlier releases wrote these two, and a start removes them.
     Voided = b'v',
     Senders = b's',
 }

@@ -1,10 +1,13 @@
 //! The last two messages that each stream has given of each sender. One that is forgotten costs a read.
 
+use std::time::Duration;
+
 use base::{Instant, Map, Message};
 
 use super::name::Name;
-use super::senders::NAMED;
 
+/// A sender's last message is named for so long. After that every stream has had it, or is interrupted.
+pub const NAMED: Duration = Duration::from_secs(60);
 /// The most entries in one generation.
 const MANY: usize = 1 << 19;
 

@@ -1,6 +1,6 @@
 //! A stream gives each sender's messages in the order that they were sent.
 //!
-//! The origin names each message's *predecessor* ([`senders`]). The reading node holds a message until it
+//! The origin names each message's *predecessor* (in `lines`). The reading node holds a message until it
 //! has given that one ([`stream`]), or until the keepers show that it is not to come ([`proof`]). No wait ends
 //! because its time is up. Other senders go on, with cursors that name what they have passed ([`recall`]).
 //!
@@ -13,7 +13,6 @@ mod name;
 mod numbering;
 mod proof;
 mod recall;
-mod senders;
 mod stream;
 
 use std::collections::VecDeque;
@@ -21,8 +20,9 @@ use std::collections::VecDeque;
 use base::{Instant, Map, Now, Stamp};
 
 use self::given::Given;
+pub use self::given::NAMED;
 use self::recall::Recall;
-pub use self::senders::Senders;
+pub use self::stream::SILENCE;
 use self::stream::Stream;
 use crate::api::{Call, Command, Reply, Start};
 use crate::timers::Timers;

@@ -6,7 +6,7 @@ use base::{Message, Predecessor};
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Sender(u64, u64);
 
-/// A message as one of its sender's. After a stop an origin may name another user's, which proves nothing.
+/// A message as one of its sender's.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(u64);
 

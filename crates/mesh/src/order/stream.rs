@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A stream that has held a message for so long says that it is interrupted.
 const HELD_UP: Duration = Duration::from_secs(3);
 /// The parts below give a message within this time, or say that they are interrupted.
-const SILENCE: Duration = Duration::from_secs(30);
+pub const SILENCE: Duration = Duration::from_secs(30);
 /// The weight that one stream may hold, and that which it may hold while all together have `MAX_SHARED`.
 const MAX_WEIGHT: (usize, usize) = (32 << 20, 64 << 10);
 const MAX_SHARED: usize = 128 << 20;

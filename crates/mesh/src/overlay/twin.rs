@@ -286,9 +286,7 @@ impl Twin {
 /// How one that stands by answers a user's request. A resumed stream is refused by its first page.
 fn refusal_of(command: &Command) -> Option<Reply> {
     match command {
-        Command::Publish(_) | Command::PublishInTurn(_) | Command::Retry(_) => {
-            Some(Reply::Published(Err(Refusal::StandingBy)))
-        }
+        _ if command.published().is_some() => Some(Reply::Published(Err(Refusal::StandingBy))),
         Command::History { .. } => Some(Reply::Page(Err(Refusal::StandingBy))),
         Command::Subscribe { .. } => Some(Reply::Subscribed(Err(Refusal::StandingBy))),
         _ => None,

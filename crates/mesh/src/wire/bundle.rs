@@ -94,15 +94,6 @@ impl Bundle {
         self.rest = codec::decode(&codec::encode(&later)).expect("these fields are short");
     }
 
-    /// Puts the same messages in other envelopes of the same length, where `with` has one.
-    pub(crate) fn replace(&mut self, with: impl Fn(usize, &Record) -> Option<Record>) {
-        for at in 0..self.len() {
-            if let Some(record) = with(at, &self[at]) {
-                Arc::make_mut(&mut self.records)[at] = record;
-            }
-        }
-    }
-
     pub fn is_carried(&self) -> bool {
         self.carrier.is_some()
     }

@@ -42,6 +42,8 @@ struct Times {
     shown: Stamp,
     /// Of the latest message that was acknowledged before the clock had passed its time.
     receipt: Stamp,
+    /// The latest that an earlier run has saved.
+    loaded: Stamp,
 }
 
 impl Shown {
@@ -53,7 +55,7 @@ impl Shown {
         let shown =
             Self { file: file.into(), topics, latest, changes, saved: on_disk, tried, unsaved };
         for (topic, time) in saved.into_iter().filter(|it| it.1 - now <= MAX_AHEAD) {
-            shown.raise(now, topic, time, |times| times.receipt = time);
+            shown.raise(now, topic, time, |times| (times.receipt, times.loaded) = (time, time));
         }
         Ok(shown)
     }
@@ -136,6 +138,12 @@ impl Shown {
         let is_later = |it: &Times| it.receipt >= sent_at && it.receipt - now <= MAX_AHEAD;
         self.latest.load(Relaxed) >= sent_at.0
             && self.topics.lock().get(&topic).is_some_and(is_later)
+    }
+
+    /// Whether an earlier run may have taken this stamp while it lay ahead of the clock.
+    pub fn is_from_earlier_run(&self, topic: TopicId, sent_at: Stamp) -> bool {
+        self.latest.load(Relaxed) >= sent_at.0
+            && self.topics.lock().get(&topic).is_some_and(|it| it.loaded >= sent_at)
     }
 
     /// The topic's time: `now`, or that of a later message.

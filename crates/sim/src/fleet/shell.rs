@@ -103,9 +103,7 @@ impl Shell {
 impl Machine for Shell {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let is_prompt = matches!(input, Input::Stop) || !self.seat.is_slow();
-        if let Input::Command { call, command: Command::Publish(_) | Command::PublishInTurn(_) } =
-            &input
-        {
+        if let Input::Command { call, command: Command::Publish(_) } = &input {
             self.publishes.insert(*call, now.instant);
         }
         match input {

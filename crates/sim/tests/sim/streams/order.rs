@@ -175,7 +175,7 @@ fn assert_in_turn(cases: &[(usize, u32, u32)]) {
             for _ in 0..burst {
                 let record = world.seal(writer, world.now(), &topic(0), b"next");
                 sent.push(record.key());
-                world.command(writer, Command::PublishInTurn(record));
+                world.command(writer, Command::Publish(record));
                 world.run_for(Duration::from_micros(10));
             }
             world.run_for(burst * SECOND / 100);
@@ -204,7 +204,7 @@ fn lone_publishes_in_their_turn_share_bundles() {
     let before = world.traffic(writer).frames;
     let calls = Vec::from_iter((0..300).map(|number| {
         let record = world.seal(writer, world.now(), &topic(number), b"next");
-        world.command(writer, Command::PublishInTurn(record))
+        world.command(writer, Command::Publish(record))
     }));
     assert!(calls.into_iter().all(|it| matches!(world.wait(it), Reply::Published(Ok(_)))));
     // Alone, each would take three.
@@ -218,9 +218,9 @@ fn a_plain_publish_passes_none_that_wait_and_a_fast_sender_is_not_refused() {
     let mut world = World::running(Settings { wires, ..Settings::default() });
     let [reader, writer, _] = world.relays()[..] else { unreachable!() };
     let stream = world.subscribe(reader, &topic(0), None).unwrap();
-    let sent = [Command::PublishInTurn, Command::PublishInTurn, Command::Publish].map(|publish| {
+    let sent = [(); 3].map(|()| {
         let record = world.seal(writer, world.now(), &topic(0), b"next");
-        world.command(writer, publish(record.clone()));
+        world.command(writer, Command::Publish(record.clone()));
         world.run_for(SECOND / 200);
         record.key()
     });
@@ -228,7 +228,7 @@ fn a_plain_publish_passes_none_that_wait_and_a_fast_sender_is_not_refused() {
     assert!(world.events(stream).iter().map(|it| it.message.key).eq(sent));
     for _ in 0..500 {
         let record = world.seal(writer, world.now(), &topic(0), &[0; 20_000]);
-        world.command(writer, Command::PublishInTurn(record));
+        world.command(writer, Command::Publish(record));
         world.run_for(SECOND / 100);
     }
     world.run_for(10 * SECOND);
@@ -242,7 +242,7 @@ fn publishes_behind_one_that_is_stuck_are_refused_in_time_and_later_ones_go_on()
     let publish = |world: &mut World| {
         let calls = [(); 40].map(|()| {
             let record = world.seal(writer, world.now(), &topic(0), b"next");
-            world.command(writer, Command::PublishInTurn(record))
+            world.command(writer, Command::Publish(record))
         });
         calls.map(|call| matches!(world.wait(call), Reply::Published(Ok(_))))
     };
