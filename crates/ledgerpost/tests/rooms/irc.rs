@@ -730,6 +730,8 @@ async fn lists_that_are_asked_for_with_the_login_have_the_rooms() {
 async fn talk(cluster: &lab::cluster::Cluster) -> (Person, Person, String) {
     let (ada, bob, _) = pair(cluster, "public").await;
     let room = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    // A request that came after Bob had opened the room would stay unanswered.
+    eventually(1, async || each(&bob.me().await["invitations"], "id").len()).await;
     bob.call("direct", json!({ "who": ada.id().await })).await;
     (ada, bob, room)
 }
