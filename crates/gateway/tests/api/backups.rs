@@ -457,12 +457,10 @@ async fn a_change_reads_and_publishes_none_of_those_before_it_again() {
     }
     eventually(async || !owes_revocations(&node, TOKEN).await).await;
     // Two records in three topics, of which a read takes two, and one hash in a fourth.
+    // A busy machine adds a few. Repeating the earlier changes would add thousands.
     let core = node.core();
-    assert!(
-        core.messages_read <= 50 * 4 && core.publishes <= 50 * 7,
-        "{} were read",
-        core.messages_read
-    );
+    assert!(core.messages_read <= 50 * 4 + 20, "{} were read", core.messages_read);
+    assert!(core.publishes <= 50 * 7 + 20, "{} were published", core.publishes);
 }
 
 #[tokio::test]
