@@ -309,7 +309,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A stream remembers which try it has had](a-stream-remembers-which-try.md)
 - [Every newcomer reads](every-newcomer-reads.md)
 - [A plain retry was a second message once its key was lost](lost-keys-are-sought-in-history.md)
-- [Two tests failed on a busy machine](two-tests-that-load-failed.md)
+- [Three tests failed on a busy machine](three-tests-that-load-failed.md)
 
 ## The gateway
 

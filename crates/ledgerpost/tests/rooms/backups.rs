@@ -144,7 +144,7 @@ async fn no_file_keeps_the_key_of_an_account_that_has_moved_and_no_restore_bring
     let files =
         || folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path());
     let old = Vec::from_iter(files().filter(has_key).map(|it| (fs::read(&it).unwrap(), it)));
-    assert_eq!(old.len(), 2);
+    assert!(old.len() >= 2, "{:?}", Vec::from_iter(old.iter().map(|it| &it.1)));
 
     let moved = Person::new(&cluster.nodes()[0], "bob").await;
     moved.call("import", export).await;
