@@ -11,3 +11,8 @@
 **Wrong guess.** That the first came from holding messages for their room's log.
 
 **Left.** A request that is overtaken by its room's whole talk still shows as new, and IRC then repeats the talk.
+
+**Two mended cases failed the same run.**
+
+- `torn_users_file_stops_start` had 60 s, and takes about 220. Its stores are paused, so each new user now waits 6 s and gets `503`. It has the time now, but **it confirms no new user**, so it checks only Ann, Eve and the start. It should ask for changes that need not be stored.
+- `start_holds_stamped_publishes` could not make its load beside a compiler and other tests. That set-up is now tried again. Alone it passed 3 of 3.
