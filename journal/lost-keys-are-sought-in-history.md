@@ -14,11 +14,13 @@ A message of the same user and payload is sealed again with the key's salt, and 
 
 **Tests.** The case, and `a_plain_retry_finds_its_message…`.
 
-**Left.** It misses a try that the four keepers which answer all lack, one behind 64 later messages with the same payload, and a restore that comes with a reboot and has older keys.
+**Left.** It misses a try that the keepers which answer all lack, one behind 64 later messages with the same payload, and a restore that comes with a reboot and has older keys.
 
 **Disk and memory rolled back together.** The search would find those too, but nothing on the machine can start it: such a node cannot tell itself from one that was paused. It would have to read a topic before every new key and number, which I judged too dear and did not build.
 
-**Open, and brought by the search.** A model tester found both.
+**Two bugs that the search brought.** A model tester found both.
 
-- `lapsed_key_swallows_a_new_message`. The read in `lost_keys.rs` ends its paging at ten minutes, but takes every message of the last page, however old. So an hour-old key with the same payload is acknowledged as the old message. A bound of exactly ten minutes would miss a key that retries have renewed.
-- `lost_keys_and_two_dead_stop_publishes`. The read must be whole, so with two of five keepers down each new key gets `503`, for up to ten minutes. Publishes without a key go through.
+| case | cause | fix |
+|---|---|---|
+| `lapsed_key_swallows_a_new_message` | The read ended its paging at ten minutes, but took every message of the last page. So an hour-old key with the same payload was acknowledged as the old message. | Only a message of the last ten minutes is a key's. A key that failing tries had renewed for longer, and that is then lost, can double. That is better than losing a new message. |
+| `lost_keys_and_two_dead_stop_publishes` | The read had to be whole, and so needed four keepers where a publish needs three. | A majority's page will do, since any majority has a copy of what was acknowledged. A minority's page is not kept: the search begins again. |

@@ -238,6 +238,11 @@ impl Page {
         self.signs.reach.map(|reach| reach.age)
     }
 
+    /// Whether most keepers have answered, as a page that is not `complete` may lack.
+    pub fn has_majority(&self) -> bool {
+        !self.signs.is_early
+    }
+
     /// One that has yet to be read, from `newer` on.
     pub(crate) fn empty(newer: Cursor) -> Self {
         let (messages, cursors, signs) = Default::default();

@@ -93,7 +93,10 @@ impl Service {
     ) -> Result<Vec<Key>, Refusal> {
         let Some(search) = self.search(topic) else { return Ok(Vec::new()) };
         let sent = search.borrow().clone().ok_or_else(searching)??;
-        Ok(sent.get(&(sender.into(), digest(payload))).cloned().unwrap_or_default())
+        let alike = sent.get(&(sender.into(), digest(payload))).into_iter().flatten();
+        // The key of an older message has lapsed, and now names a new one.
+        let oldest = clock::wall_clock() - RETRY_WINDOW;
+        Ok(alike.filter(|it| it.sent_at >= oldest).copied().collect())
     }
 
     async fn read_sent(&self, topic: Topic, began: Now) -> Result<Arc<Sent>, Refusal> {
@@ -103,9 +106,13 @@ impl Service {
         while let Some(start) = next.filter(|_| !is_over(began)) {
             let topic = topic.clone();
             let (limit, max_bytes) = (MAX_PAGE, MAX_PAGE_BYTES / 4);
-            let read = Command::History { topic, start, limit, max_bytes, partial: false };
+            let read = Command::History { topic, start, limit, max_bytes, partial: true };
             let Reply::Page(page) = self.call(read).await? else { return Err(searching()) };
             let page = page.map_err(refused)?;
+            // Any majority has a copy of what was acknowledged, and a publish needs no more keepers than that.
+            if !page.has_majority() {
+                return Err(searching());
+            }
             let is_earlier = |it: &&Message| it.key.sent_at <= began.wall + MAX_AHEAD;
             for own in
                 page.messages.iter().rev().filter(is_earlier).filter(|it| it.origin == self.id)

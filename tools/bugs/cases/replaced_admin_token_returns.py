@@ -32,7 +32,7 @@ with OperatedNetwork() as net:
     assume(home.call("GET", "/v1/users", token=leaked)[0] == 401, "the token was not replaced")
     time.sleep(5)
     say("replaced; health:", home.health(), "revocations owed:", home.status()["revocations_owed"])
-    assume(not home.status()["revocations_owed"], "the node still owes the network a revocation")
+    assume(within(60, lambda: not home.status()["revocations_owed"]), "the node still owes the network a revocation")
 
     home.stop()
     shutil.rmtree(home.home)
