@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
 from itertools import count
 from pathlib import Path
@@ -46,6 +46,10 @@ def ask(node: Node, path: str, fields: object = None, timeout: float = WAIT) -> 
     return answer.status, answer.reason if body is None else body
 
 
+class Void(Exception):
+    """A send has crossed a purge, of which its sibling had yet to hear."""
+
+
 @dataclass
 class Client:
     """Fails over as docs/siblings.md says, and knows only what the API has told it."""
@@ -69,6 +73,8 @@ class Client:
             status, body = ask(self.node, f"/v1/chat/{kind}", fields | extra, patience)
             if status == 200:
                 return body
+            if status == 403 and "has voided that message" in body:
+                raise Void(body)
             if status not in (NO_ANSWER, 401, 503) or time.time() > deadline:
                 raise RuntimeError(f"{self.node.api} answered `{kind}` with {status}: {body}")
             if failovers < MAX_FAILOVERS:
@@ -154,11 +160,13 @@ class Stage:
         account = client("me")["account"]
         while not self.stop_writing.wait(SPAM_PAUSE):
             text = f"s{next(self.numbers)}"
-            client("send", room=room, text=text, key=text)
+            with suppress(Void):
+                client("send", room=room, text=text, key=text)
             moderator("purge", room=room, who=account)
             self.purged.add(text)
             client.move()
-            client("send", failovers=1, room=room, text=text, key=text)
+            with suppress(Void):
+                client("send", failovers=1, room=room, text=text, key=text)
 
     def follow(self, client: Client, shown: dict[str, str]) -> None:
         me, deleted = client("me"), set[str]()
