@@ -1063,8 +1063,8 @@ paths:
               properties:
                 text: { type: string }
                 username: { type: string, description: "The message's via, in place of the hook's name." }
-                blocks: { type: array, description: "Their texts stand in for an absent text." }
-                attachments: { type: array, description: "Each adds its pretext, title and text, or else its fallback." }
+                blocks: { type: array, description: "Their texts and addresses follow the text. One that has no form as text, such as a file, gets 400." }
+                attachments: { type: array, description: "Likewise. A fallback is shown if there is no title, text, field or block." }
       responses:
         "200": { description: Three stores hold it., content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Error" }

@@ -5,23 +5,13 @@
 
 use std::sync::Arc;
 
-use client::{Refusal, invalid};
-use serde::Deserialize;
+use client::Refusal;
 use serde_json::{Value, json};
 use users::{Device, Token};
 
+use super::slack::Payload;
 use super::{Caller, Chat};
 use crate::call::Call;
-
-/// Any other field is left out.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Payload {
-    text: Option<String>,
-    username: Option<String>,
-    blocks: Option<Vec<Value>>,
-    attachments: Option<Vec<Value>>,
-}
 
 impl Chat {
     /// The caller that a hook's `secret` stands for.
@@ -48,8 +38,8 @@ impl Caller {
 
     /// Sends what has come to the hook with this `secret`.
     pub async fn relay(self, secret: &str, body: &[u8]) -> Result<(), Refusal> {
-        let payload: Payload = serde_json::from_slice(body).map_err(invalid)?;
-        let text = text(&payload).ok_or_else(|| invalid("give a text, blocks or attachments"))?;
+        let payload = Payload::parse(body)?;
+        let text = payload.text()?;
         let own_name = self.user.device.as_ref().map(|it| it.name.clone());
         let mut parts = secret.split('.').map(str::to_owned);
         let call = Call::Send {
@@ -63,56 +53,5 @@ impl Caller {
             thread: None,
         };
         self.call(call).await.map(drop)
-    }
-}
-
-/// `text` stands in for the blocks, as an attachment's `fallback` does for its fields.
-fn text(Payload { text, blocks, attachments, .. }: &Payload) -> Option<String> {
-    let mut parts = Vec::from_iter(text.as_deref().filter(|it| !it.is_empty()));
-    if parts.is_empty() {
-        parts.extend(blocks.iter().flatten().filter_map(|it| it["text"]["text"].as_str()));
-    }
-    for attachment in attachments.iter().flatten() {
-        let field = |name| attachment[name].as_str().filter(|it| !it.is_empty());
-        let own = Vec::from_iter(["pretext", "title", "text"].into_iter().filter_map(field));
-        parts.extend(field("fallback").filter(|_| own.is_empty()).into_iter().chain(own));
-    }
-    Some(unescape(&parts.join("\n"))).filter(|it| !it.trim().is_empty())
-}
-
-/// Slack's links and escapes, as plain text.
-fn unescape(text: &str) -> String {
-    let mut pieces = text.split('<');
-    let mut plain = pieces.next().unwrap_or_default().to_owned();
-    for piece in pieces {
-        let is_link = |it: &(&str, _)| it.0.starts_with("http://") || it.0.starts_with("https://");
-        match piece.split_once('>').filter(is_link) {
-            Some((link, rest)) => match link.split_once('|') {
-                Some((url, label)) => plain.extend([label, " (", url, ")", rest]),
-                None => plain.extend([link, rest]),
-            },
-            None => plain.extend(["<", piece]),
-        }
-    }
-    plain.replace("&lt;", "<").replace("&gt;", ">").replace("&amp;", "&")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slacks_forms_come_to_plain_text() {
-        let of = |body| text(&serde_json::from_value(body).unwrap());
-        let linked =
-            json!({ "text": "a &amp;lt; <https://a.example|b> <c> 1 < 2 <http://d.example>" });
-        assert_eq!(of(linked).unwrap(), "a &lt; b (https://a.example) <c> 1 < 2 http://d.example");
-        let blocks = json!([{ "type": "divider" }, { "text": { "text": "block" } }]);
-        assert_eq!(of(json!({ "blocks": blocks })).unwrap(), "block");
-        let attachments =
-            json!([{ "title": "t", "text": "x", "fallback": "no" }, { "fallback": "f" }, 7]);
-        let all = json!({ "text": "top", "blocks": blocks, "attachments": attachments, "icon_emoji": ":x:" });
-        assert_eq!(of(all).unwrap(), "top\nt\nx\nf");
-        assert_eq!(of(json!({ "text": " ", "attachments": null })), None);
     }
 }

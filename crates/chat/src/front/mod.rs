@@ -4,6 +4,7 @@ mod caller;
 mod files;
 mod hooks;
 mod locals;
+mod slack;
 mod thread;
 mod uploads;
 mod window;
