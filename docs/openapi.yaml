@@ -740,7 +740,7 @@ paths:
                 purge: { type: boolean, description: "Delete their messages." }
                 undo: { type: boolean, description: "Void all that they did as a moderator." }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/Warned" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/unban:
@@ -887,7 +887,7 @@ paths:
                 slow_mode: { $ref: "#/components/schemas/Duration" }
                 max_mentions: { type: integer, minimum: 0, maximum: 50 }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/Warned" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/approve:
@@ -985,6 +985,7 @@ paths:
               required: [room]
               properties:
                 room: { $ref: "#/components/schemas/Named" }
+                before: { type: integer }
       responses:
         "200":
           description: The answer.
@@ -995,6 +996,7 @@ paths:
                 additionalProperties: false
                 required: [reports]
                 properties:
+                  older: { type: integer, description: "Only if there are more. To pass as before." }
                   reports: { type: array, items: { type: object, additionalProperties: false, required: [message, by], properties: { message: { $ref: "#/components/schemas/RoomMessage" }, by: { type: array, items: { $ref: "#/components/schemas/AccountId" } } } } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1342,15 +1344,7 @@ paths:
                 account: { type: string }
                 keep: { type: boolean, description: "Leave it on the node that exported it too." }
       responses:
-        "200":
-          description: It is done.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                properties:
-                  warning: { type: string, description: "For an export of 0.3.0 or before, which the backup overrules." }
+        "200": { $ref: "#/components/responses/Warned" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/sign_up_link:
@@ -1828,6 +1822,15 @@ components:
               who: { $ref: "#/components/schemas/Named" }
 
   responses:
+    Warned:
+      description: It is done.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              warning: { type: string, description: "What its caller may not expect. Show it." }
     Done:
       description: It is done.
       content:

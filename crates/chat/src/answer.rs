@@ -93,6 +93,9 @@ pub struct Channel {
 #[derive(Serialize, Deserialize)]
 pub struct Reports {
     pub reports: Vec<Reported>,
+    /// Only if there are more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub older: Option<Position>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -278,7 +281,7 @@ pub struct Person {
     pub account: AccountId,
     /// `None` until they have joined.
     pub name: Option<String>,
-    /// What to type to mention a member who has joined.
+    /// What to type to mention a member who has joined, and does not await approval.
     pub mention: Option<String>,
     /// `None` for one who is banned.
     pub role: Option<Role>,

@@ -276,7 +276,13 @@ pub enum Call {
     /// Reports a message to a community's moderators.
     Report { room: String, message: String },
     /// Lists the reported messages.
-    Reports { room: String },
+    Reports {
+        room: String,
+        /// The `older` of the last answer.
+        #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        before: Option<Position>,
+    },
     /// Ends the reports of a message, and lets it stay.
     Dismiss { room: String, message: String },
     /// Makes a secret path at which a program can send as you, with Slack's JSON. `revoke-device` ends it.
@@ -575,7 +581,7 @@ impl Call {
             | Approve { room, .. }
             | TimeOut { room, .. }
             | Report { room, .. }
-            | Reports { room }
+            | Reports { room, .. }
             | Dismiss { room, .. }
             | AddHook { room, .. }
             | Notify { room, .. }

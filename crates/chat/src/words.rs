@@ -109,6 +109,11 @@ fn try_lines(call: &Call, mut answer: Value, labels: &Labels) -> serde_json::Res
         Call::Link { .. } => "link",
         Call::Export { .. } => "account",
         Call::Import { .. } if answer["warning"].is_string() => "warning",
+        Call::Remove { .. } | Call::SetRules { .. }
+            if let Some(warning) = answer["warning"].as_str() =>
+        {
+            return Ok(vec!["Done.".into(), warning.into()]);
+        }
         Call::AddDevice { .. } | Call::SignUp { .. } => "token",
         Call::SignUpLink { .. } => "code",
         _ => return Ok(vec!["Done.".into()]),
@@ -168,11 +173,12 @@ fn those(notes: &[(bool, &str)]) -> String {
     notes.iter().filter(|it| it.0).map(|it| it.1).collect()
 }
 
-fn reports(Reports { reports }: Reports, labels: &Labels) -> Vec<String> {
+fn reports(Reports { reports, older }: Reports, labels: &Labels) -> Vec<String> {
     let none = reports.is_empty().then(|| "Nothing is reported.".into());
     let line =
         |Reported { message, by }| format!("{}  (reports: {})", message.line(labels), by.len());
-    reports.into_iter().map(line).chain(none).collect()
+    let older = older.map(|it| format!("Earlier ones: --before {it}"));
+    reports.into_iter().map(line).chain(none).chain(older).collect()
 }
 
 fn counts(Unread { unread, mentions, .. }: Unread) -> String {

@@ -24,8 +24,8 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(28 * 24 * 3600);
 pub const MAX_PEOPLE: usize = 500;
 /// The most open reports of one member.
 pub const MAX_REPORTS: usize = 20;
-/// Only so many of the latest count, and a quarter as many of one member's. A modified node can make any number.
-const MAX_ALL_REPORTS: usize = 1000;
+/// Only so many of one member's latest count, open or not. A modified node can make any number.
+const MAX_OWN_REPORTS: usize = 1000;
 
 /// What an [`Act::Community`] does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,10 +199,9 @@ impl Community {
         reports.sort_by_key(|it| Reverse(it.0));
         let mut counts = BTreeMap::<_, usize>::new();
         let is_few = |it: &Report| {
-            *counts.entry(it.by).and_modify(|count| *count += 1).or_insert(1) <= MAX_ALL_REPORTS / 4
+            *counts.entry(it.by).and_modify(|count| *count += 1).or_insert(1) <= MAX_OWN_REPORTS
         };
-        community.reports =
-            reports.into_iter().map(|it| it.1).filter(is_few).take(MAX_ALL_REPORTS).collect();
+        community.reports = reports.into_iter().map(|it| it.1).filter(is_few).collect();
         (!community.settings.is_empty()).then_some(community)
     }
 
@@ -264,6 +263,10 @@ impl Community {
             "ledgerpost 3 rules",
             &(Vec::from_iter(self.settings.values()), &self.timeouts, counts),
         )
+    }
+
+    pub(crate) fn passes(&self) -> impl Iterator<Item = RecordId> {
+        self.passes.values().flatten().copied()
     }
 
     pub(crate) fn has_pass(&self, pass: RecordId) -> bool {

@@ -81,7 +81,9 @@ pub enum Error<E> {
     TooManyReports,
     #[error("your report of that message was dismissed; if it has changed, write to a moderator")]
     Dismissed,
-    #[error("recent cannot silence {0} who are approved already; ban them, or leave recent out")]
+    #[error(
+        "nothing was changed, since {0} who joined in that time are approved already; ban them or time them out"
+    )]
     Approved(usize),
     #[error("that channel is closed")]
     ChannelClosed,

@@ -23,8 +23,8 @@ pub fn step(model: &Model, view: View, call: Call) -> Result<Step, Failure> {
             let founder = Secret(model.host.random());
             return Ok(Step::Ask(Request::Found(Founding { founder, about, channels })));
         }
-        Call::Reports { room } => {
-            return Ok(Step::Answer(json!(view.reports(view.find_room(&room)?)?)));
+        Call::Reports { room, before } => {
+            return Ok(Step::Answer(json!(view.reports(view.find_room(&room)?, before)?)));
         }
         Call::AddChannel { room, name, announcements } => {
             (room, Order::AddChannel { name, announcements })
@@ -45,7 +45,7 @@ pub fn step(model: &Model, view: View, call: Call) -> Result<Step, Failure> {
             (room, Order::TimeOut(view.find_account(&who)?, duration))
         }
         Call::Report { room, message } => {
-            let id = view.reportable(open(&room)?, &message)?;
+            let id = view.find_visible(open(&room)?, &message)?.message.post.id;
             (room, Order::Report(id))
         }
         Call::Dismiss { room, message } => {

@@ -345,6 +345,12 @@ impl Engine {
                 (Done::Joined(room), ..) if let Some(founder) = founder => {
                     super::community::founded(&self.model, room, founder)
                 }
+                (_, Call::SetRules { recent: Some(recent), .. }, Some(room))
+                    if let Some(note) = self.view(&asker).unsilenced(room, recent)? =>
+                {
+                    json!({ "warning": note })
+                }
+                (Done::Warning(warning), ..) => json!({ "warning": warning }),
                 (Done::Channel(id), ..) => json!({ "channel": id }),
                 (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
@@ -388,7 +394,7 @@ fn awaited_reviews(view: View, call: &Call) -> BTreeSet<RoomId> {
         Call::Me {} | Call::Updates { .. } | Call::LiveUpdates { .. } => None,
         Call::Search(search) => search.room.as_ref(),
         Call::Messages(query) => Some(&query.room),
-        Call::MarkRead { room, .. } | Call::Reports { room } => Some(room),
+        Call::MarkRead { room, .. } | Call::Reports { room, .. } => Some(room),
         _ => return BTreeSet::new(),
     };
     let is_shown = |room: &RoomId| {

@@ -241,7 +241,7 @@ impl Engine {
                 return Ok(Step::Ask(Request::Accept(invitation(&name)?)));
             }
             Call::Direct { who } => {
-                return Ok(Step::Ask(Request::Direct(view.find_account(&who)?)));
+                return Ok(Step::Ask(Request::Direct(view.find_addressee(&who)?)));
             }
 
             Call::Messages(query) => {
@@ -293,7 +293,9 @@ impl Engine {
             Call::Delete { room, message } => {
                 return in_room(&room, Action::Delete(view.find_message(open(&room)?, &message)?));
             }
-            Call::Invite { room, who } => return to(&room, &who, &Action::Invite),
+            Call::Invite { room, who } => {
+                return in_room(&room, Action::Invite(view.find_addressee(&who)?));
+            }
             Call::SetRole { room, who, role } => {
                 return to(&room, &who, &|who| Action::SetRole(who, role));
             }

@@ -1,19 +1,25 @@
 //! A community as one account is shown it, and what its calls name.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
-use chat_store::timeline::{Kept, Part};
-use client::invalid;
-use rooms::community::{self, Fold, MAX_PEOPLE, MAX_REPORTS};
+use chat_store::timeline::{Direction, Kept, Part};
+use client::{Code, Refusal, invalid};
+use rooms::community::{self, Fold, MAX_PEOPLE};
 use rooms::record::is_name;
-use rooms::{AccountId, ChannelId, Error, Label, Position, RecordId, Room, RoomId};
+use rooms::{AccountId, ChannelId, Error, Label, Position, Request, Room, RoomId};
 
 use super::View;
 use super::current::channel_by_id;
-use super::message::{MAX_BYTES, size};
-use crate::answer::{self, Channel, ChannelUnread, Community, Reported, Reports};
+use crate::answer::{self, Channel, ChannelUnread, Community};
 use crate::failure::Failure;
+use crate::names::handle;
+
+/// The busiest writers are sought in so many of the latest messages, and so many of them are named.
+const MAX_WALKED: usize = 5000;
+const MAX_NAMED: usize = 20;
 
 /// Where a call wants its message to stand.
 pub struct Placing<'a> {
@@ -150,47 +156,44 @@ impl<'a> View<'a> {
         }))
     }
 
-    pub fn reports(self, room: RoomId) -> Result<Reports, Failure> {
-        self.asker.may_read()?;
-        let room = self.current(room)?;
-        room.check_moderator()?;
-        let (mut reports, mut bytes) = (Vec::new(), 0);
-        for (kept, by) in self.reported(room.room())? {
-            if bytes >= MAX_BYTES {
-                break;
-            }
-            reports.push(Reported { message: self.message(&kept)?, by });
-            bytes += size(&reports.last());
+    /// An account that the asker wants to invite, or to ask for direct messages.
+    pub fn find_addressee(self, name: &str) -> Result<AccountId, Failure> {
+        let (me, who) = (self.asker.account, self.find_account(name)?);
+        if !self.driver.keeps_apart(me, me, who, self.clock().wall()) {
+            return Ok(who);
         }
-        self.asker.charge(bytes);
-        Ok(Reports { reports })
+        let problem = "you may not write in the community that you share with that account, nor to its members";
+        Err(Failure::Missing(Request::RefreshLogs.into(), Refusal::new(Code::Forbidden, problem)))
     }
 
-    /// The message that the account wants to report.
-    pub fn reportable(self, room: RoomId, name: &str) -> Result<RecordId, Failure> {
-        let id = self.find_visible(room, name)?.message.post.id;
-        let all = self.reported(self.current(room)?.room())?;
-        let others = all
-            .iter()
-            .filter(|(it, by)| it.message.post.id != id && by.contains(&self.asker.account));
-        if others.count() < MAX_REPORTS { Ok(id) } else { Err(Error::TooManyReports.into()) }
-    }
-
-    /// The messages that are shown though they have been reported, each with who has, the latest first.
-    fn reported(self, room: &Room) -> Result<Vec<(Kept, Vec<AccountId>)>> {
-        let mut by = BTreeMap::<_, Vec<_>>::new();
-        for report in room.reports() {
-            let all = by.entry(self.timeline.lead(room.id, report.message)?).or_default();
-            all.extend((!all.contains(&report.by)).then_some(report.by));
-        }
-        let mut all = Vec::new();
-        for (id, by) in by {
-            let kept = self.timeline.message(room.id, id)?;
-            all.extend(
-                kept.filter(|it| self.messages.stays_shown(self.driver, it)).map(|it| (it, by)),
-            );
-        }
-        all.sort_by_key(|it| std::cmp::Reverse(it.0.position));
-        Ok(all)
+    /// A sentence on the members who have written most within this time, and still may.
+    pub fn unsilenced(self, id: RoomId, within: Duration) -> Result<Option<String>> {
+        let Some((room, _)) = self.community(id) else { return Ok(None) };
+        let (now, mut counts, mut left) =
+            (self.clock().wall(), BTreeMap::<_, usize>::new(), MAX_WALKED);
+        self.timeline.walk(
+            id,
+            Position::at(now - within)..Position::MAX,
+            Direction::Older,
+            |_, author| {
+                *counts.entry(author).or_default() += 1;
+                left -= 1;
+                left > 0
+            },
+        )?;
+        let mut all = Vec::from_iter(counts.into_iter().filter_map(|(who, count)| {
+            let name = room
+                .member(who)
+                .filter(|_| !room.is_moderator(who) && !room.silences(who, now))?
+                .name?;
+            Some((Reverse(count), handle(&name, &who)))
+        }));
+        all.sort();
+        let named =
+            all.iter().take(MAX_NAMED).map(|(Reverse(count), who)| format!("{who} ({count})"));
+        let (count, named) = (all.len(), Vec::from_iter(named).join(", "));
+        Ok((count > 0).then(|| {
+            format!("{count} who have written in that time are not silenced, since they joined earlier or are approved. Ban or time out any who flood. Most messages: {named}.")
+        }))
     }
 }

@@ -17,6 +17,7 @@ mod message;
 mod pages;
 mod posting;
 mod queries;
+mod reports;
 
 use std::rc::Rc;
 

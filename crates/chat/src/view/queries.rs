@@ -121,7 +121,8 @@ impl View<'_> {
         let person = |account| match room.member(account) {
             Some(member) => Some(Person {
                 account,
-                mention: member.name.as_ref().map(|name| text::mention(account, name)),
+                mention: (member.name.as_ref().filter(|_| !room.awaits_approval(account)))
+                    .map(|name| text::mention(account, name)),
                 name: member.name,
                 role: Some(member.role),
                 waiting: room.awaits_approval(account),
@@ -142,8 +143,18 @@ impl View<'_> {
             room.name_of(*account).is_some_and(|it| it.to_lowercase().contains(text))
                 || text.len() >= text::SHORT_ID && account.to_string().starts_with(text)
         };
+        // Those who await approval and the other members are not listed to each other. Moderators are to all.
+        let me = self.asker.account;
+        let (sees_all, is_waiting) = (room.is_moderator(me), room.awaits_approval(me));
+        let is_listed = |it| {
+            sees_all
+                || it == me
+                || room.is_moderator(it)
+                || !(is_waiting || room.awaits_approval(it))
+        };
         let is_wanted = |account: &_| {
             Some(*account) > after
+                && is_listed(*account)
                 && text.as_ref().is_none_or(|it| has_text(account, it))
                 && (!only_waiting || room.awaits_approval(*account) && !room.is_banned(*account))
         };

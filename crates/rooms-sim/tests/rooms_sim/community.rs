@@ -11,11 +11,11 @@ use sim::{Node, Settings};
 use crate::{RELAYS, network};
 
 /// Within this a change holds on every node.
-const SOON: Duration = Duration::from_secs(5);
+pub const SOON: Duration = Duration::from_secs(5);
 
 pub struct Garden {
     pub room: String,
-    link: Value,
+    pub link: Value,
     pub ada: Person,
     pub bob: Person,
 }

@@ -160,6 +160,16 @@ pub enum Done {
     Sent(RecordId),
     Link(Box<Link>),
     Channel(ChannelId),
+    /// It is done, with effects that its caller may not expect.
+    Warning(String),
+}
+
+impl Done {
+    /// With those of these sentences that there are.
+    pub(super) fn warning(sentences: impl IntoIterator<Item = Option<String>>) -> Self {
+        let all = Vec::from_iter(sentences.into_iter().flatten());
+        if all.is_empty() { Self::Ok } else { Self::Warning(all.join(" ")) }
+    }
 }
 
 /// An account's place in a room that it has joined.

@@ -87,7 +87,7 @@ pub(super) struct Draft<'a, E> {
     pub unverified: Option<Unverified>,
     /// The keyed message that it publishes.
     pub tried: Option<Byline>,
-    /// The kept tries of its message.
+    /// The kept tries of its message, or of those that its account has reported.
     pub kept: Vec<Try>,
 }
 

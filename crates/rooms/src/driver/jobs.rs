@@ -70,7 +70,7 @@ pub(super) struct Job<E> {
     deadline: Instant,
     /// Those of its last listing.
     scopes: BTreeSet<Scope>,
-    /// The tries of its message that this has found.
+    /// The tries that this has found of its message, or of those that its account has reported.
     kept: Vec<Try>,
     stage: Stage<E>,
 }
@@ -223,7 +223,19 @@ impl<E> Job<E> {
         let leavers = (is_undo && may_act).then(|| room.leavers()).into_iter().flatten();
         let strays = matches!(self.task, Task::Dismiss).then(|| room.strays(self.account));
         let others = leavers.map(|(who, _)| who).chain(strays.into_iter().flatten());
+        let appointees = match self.task {
+            Task::Act(Action::Remove { who, undo: true, .. })
+                if may_act && room.community().is_some() =>
+            {
+                room.appointees(who)
+            }
+            _ => BTreeSet::new(),
+        };
+        let others = others.chain(appointees);
         let sends = match &self.task {
+            Task::Act(Action::Community(Order::Report(message))) => {
+                room.reported_by(self.account).chain([*message]).collect()
+            }
             Task::Act(Action::Send { content, label, key: Some(key) }) => {
                 key.sends(account, content, label)
             }
@@ -310,7 +322,9 @@ impl<E: Clone> Space<E> {
         for it in posts {
             let author = it.post.author;
             match job.task {
-                Task::Act(Action::Send { .. }) => job.kept.push(it),
+                Task::Act(Action::Send { .. } | Action::Community(Order::Report(_))) => {
+                    job.kept.push(it)
+                }
                 // Without siblings no other try can be on its way, and the list is half as long.
                 Task::Act(Action::Purge(_)) if cx.siblings.is_empty() => {
                     _ = listed.insert(it.post.id, author)

@@ -15,6 +15,7 @@ mod jobs;
 mod moves;
 mod overtaking;
 mod plan;
+mod reach;
 mod recall;
 mod refresh;
 mod space;

@@ -1,9 +1,11 @@
 //! What each request publishes, and when it is refused. Readers believe none of these checks, and make
 //! their own in the roster.
 
+mod appointees;
 mod community;
 mod invitations;
 mod links;
+mod reports;
 mod undo;
 
 use std::collections::BTreeMap;
@@ -23,7 +25,7 @@ use crate::record::{
 use crate::room::Earlier;
 use crate::roster::{Person, Rank};
 use crate::{
-    AccountId, Address, Error, Joined, Kind, Label, MAX_DESCRIPTION, MAX_MEMBERS, Message,
+    AccountId, Address, Error, Joined, Kind, Label, MAX_DESCRIPTION, MAX_MEMBERS, Member, Message,
     RecordId, Try,
 };
 
@@ -192,13 +194,21 @@ impl<'a, E> Draft<'a, E> {
                 if !self.close_links(false)? {
                     return Ok(None);
                 }
-                self.remove(who, if ban { Sanction::Ban } else { Sanction::Remove }, listed, undo);
+                let sanction = if ban { Sanction::Ban } else { Sanction::Remove };
+                let mut relieved = None;
+                match undo && self.room.community().is_some() {
+                    true => relieved = Some(self.undo_own_changes(who, sanction, listed)),
+                    false => self.remove(who, sanction, listed, undo),
+                }
                 self.keep_links_closed();
                 if undo {
                     self.keep_leavers_out(listed);
                     self.restore_settings()?;
                 }
                 self.update_inboxes(&[who]);
+                if let Some(relieved) = relieved {
+                    return Ok(Some(Outcome::Done(self.tell_of_undo(&relieved))));
+                }
             }
             Action::Ban(ref all) => {
                 all.iter().try_for_each(|who| self.outrank(*who))?;
@@ -388,7 +398,9 @@ impl<'a, E> Draft<'a, E> {
 
     fn leave(&mut self, listed: &Listed) -> Result<Outcome, Error<E>> {
         let me = self.account.id();
-        if self.room.members().any(|it| it.account != me) {
+        // A community's founder is a key that has not joined, and that nobody can remove.
+        let is_key = |it: &Member| it.account == self.room.address.founder && it.name.is_none();
+        if self.room.members().any(|it| it.account != me && !is_key(&it)) {
             self.check_other_owner()?;
         }
         if self.room.address.kind != Kind::Direct && self.person(me).role().is_some() {

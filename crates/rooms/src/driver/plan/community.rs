@@ -19,6 +19,8 @@ use crate::{AccountId, ChannelId, Error, RecordId, text};
 const ABSENT: f64 = 0.6;
 /// All who are absent are approved in one record once one of them is past this part, so such records are few.
 const FADING: f64 = 0.75;
+/// A moderator is told when a rule approves people who have joined within this time.
+const NEW: Duration = Duration::from_secs(3600);
 
 impl<'a, E> Draft<'a, E> {
     /// The founder's key signs how the room begins, so that an `undo` of its first owner leaves that.
@@ -65,26 +67,13 @@ impl<'a, E> Draft<'a, E> {
                 announcements.into_iter().for_each(|it| self.set(Value::Announcements(id, it)));
                 closed.into_iter().for_each(|it| self.set(Value::Closed(id, it)));
             }
-            Order::SetRules(ref rules) => self.set_rules(rules)?,
+            Order::SetRules(ref rules) => return self.set_rules(rules),
             Order::Approve(ref all) => self.approve(all),
             Order::TimeOut(_, span) if span > MAX_TIMEOUT => return Err(Error::Rule),
             Order::TimeOut(who, _) if self.room.is_moderator(who) => return Err(Error::Role),
             Order::TimeOut(who, span) => self.set(Value::Timeout(who, self.cx.now.wall + span)),
-            Order::Report(message) => {
-                self.room.community().ok_or(Error::NoCommunity)?;
-                self.check_voice()?;
-                let id = self.note(Act::Community(Some(Deed::Report(message))));
-                // A new copy would outlive the dismissal.
-                if self.records.pop_if(|_| self.room.roster.deleted.contains(&id)).is_some() {
-                    return Err(Error::Dismissed);
-                }
-            }
-            Order::Dismiss(message) => {
-                let is_of_it = |id| id == message || listed.contains_key(&id);
-                let reports = self.room.reports().filter(|it| is_of_it(it.message));
-                let ids: Ids = reports.map(|it| it.id).collect();
-                (!ids.is_empty()).then(|| self.change(Act::Delete(ids)));
-            }
+            Order::Report(message) => self.report(message)?,
+            Order::Dismiss(message) => self.dismiss_reports(message, listed),
         }
         Ok(Done::Ok)
     }
@@ -195,7 +184,7 @@ impl<'a, E> Draft<'a, E> {
         is_due.then(|| self.give(passes));
     }
 
-    fn set_rules(&mut self, rules: &Rules) -> Result<(), Error<E>> {
+    fn set_rules(&mut self, rules: &Rules) -> Result<Done, Error<E>> {
         let Rules { entry, recent, slow_mode, max_mentions } = *rules;
         if slow_mode > Some(MAX_SLOW_MODE)
             || max_mentions.map(usize::from) > Some(text::MAX_MENTIONS)
@@ -204,14 +193,33 @@ impl<'a, E> Draft<'a, E> {
         }
         if let Some(entry) = entry {
             self.check_recent(recent)?;
-            if entry != Entry::Open && self.community().entry() == Entry::Open {
+            if entry != Entry::Open {
                 self.approve_residents(recent);
             }
             self.set(Value::Entry(entry));
         }
         slow_mode.into_iter().for_each(|it| self.set(Value::SlowMode(whole_seconds(it) as u32)));
         max_mentions.into_iter().for_each(|it| self.set(Value::MaxMentions(it)));
-        Ok(())
+        Ok(Done::warning([entry.and_then(|it| self.tell_of_entry(it, recent))]))
+    }
+
+    /// Whom a change to this `entry` lets write, where that may defeat its purpose.
+    fn tell_of_entry(&self, entry: Entry, recent: Duration) -> Option<String> {
+        let room = self.room;
+        let count = |is_meant: &dyn Fn(AccountId) -> bool| {
+            let plain = room.people().filter(|it| is_meant(*it) && !room.is_moderator(*it));
+            Some(plain.filter(|it| room.member(*it).is_some()).count()).filter(|it| *it > 0)
+        };
+        match (self.community().entry(), entry) {
+            (Entry::Open, Entry::Open) => None,
+            (_, Entry::Open) => count(&|it| room.awaits_approval(it)).map(|count| {
+                format!("{count} who awaited approval can now write, and all that they have sent is shown. Ban those who should not.")
+            }),
+            (Entry::Open, _) if recent.is_zero() => count(&|it| !self.is_resident(it, NEW)).map(|count| {
+                format!("That has also approved {count} who joined in the last hour. To stop any of them, ban them or time them out.")
+            }),
+            _ => None,
+        }
     }
 
     /// `recent` ends no approval. So it is refused if it would spare somebody, unless it stops a wave that is under way.
@@ -238,12 +246,21 @@ impl<'a, E> Draft<'a, E> {
         self.room.presences(who).any(|it| it.1.version <= cutoff.0)
     }
 
-    /// No record says when somebody first came, so the moderator's node names those who were there, but for the
-    /// `recent` ones. One who has gone is named for the sake of their messages.
+    /// No record says when somebody first came, so the moderator's node names those who may write now, but for the
+    /// `recent` ones. One who has gone is named for the sake of their messages. Other moderators' approvals are
+    /// repeated, since the rule would outlast an `undo` of those.
     fn approve_residents(&mut self, recent: Duration) {
-        let room = self.room;
-        let is_meant = |it: &_| self.is_resident(*it, recent) || room.roster.has_member(*it);
-        self.give(room.people().filter(is_meant).flat_map(|who| self.stays(who)).collect());
+        let (room, community) = (self.room, self.community());
+        let is_open = community.entry() == Entry::Open;
+        let mut passes = Ids::from_iter(community.passes());
+        for who in room.people() {
+            if room.roster.has_member(who) || is_open && self.is_resident(who, recent) {
+                passes.extend(self.stays(who));
+            } else if is_open && room.presences(who).next().is_some() {
+                self.stays(who).for_each(|it| _ = passes.remove(&it));
+            }
+        }
+        self.give(passes);
     }
 
     /// Another moderator's may yet be undone, so only the account's own are left out.
@@ -278,7 +295,7 @@ impl<'a, E> Draft<'a, E> {
         self.change(Act::Community(Some(Deed::Set(setting))));
     }
 
-    fn community(&self) -> &'a Community {
+    pub(super) fn community(&self) -> &'a Community {
         static NONE: Community = Community::NONE;
         self.room.community().unwrap_or(&NONE)
     }

@@ -31,6 +31,7 @@ impl<E> Draft<'_, E> {
                 self.check_effect(who, Role::Member)?;
             }
             _ => {
+                self.check_voice()?;
                 self.approve_guest(who);
                 self.prepare()
             }

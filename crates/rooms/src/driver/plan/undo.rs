@@ -42,7 +42,7 @@ impl<E> Draft<'_, E> {
         let last = self.records.pop();
         for (who, waived) in room.leavers() {
             if after.person(who).holds_only(waived, own) {
-                self.dismiss(who, &after, messages);
+                self.dismiss(who, Sanction::Remove, &after, messages);
             }
         }
         self.records.extend(last);
@@ -51,14 +51,22 @@ impl<E> Draft<'_, E> {
     /// The same for those whom any removal has brought back without having seen them leave.
     pub fn dismiss_strays(&mut self, messages: &Listed) {
         let room = self.room;
-        room.strays(self.account.id()).for_each(|who| self.dismiss(who, &room.roster, messages));
+        room.strays(self.account.id())
+            .for_each(|who| self.dismiss(who, Sanction::Remove, &room.roster, messages));
     }
 
-    fn dismiss(&mut self, who: AccountId, roster: &Roster, messages: &Listed) {
+    /// Lets all of theirs stand that counts in this `roster`.
+    pub(super) fn dismiss(
+        &mut self,
+        who: AccountId,
+        sanction: Sanction,
+        roster: &Roster,
+        messages: &Listed,
+    ) {
         let valid = roster.valid.iter().filter_map(|id| self.room.record(*id));
         let changes = valid.filter(|it| it.author == who).map(|it| it.id);
         let changes = Vec::from_iter(changes.chain(self.keys_of(who)));
-        self.sanction(who, Sanction::Remove, changes.into_iter(), messages);
+        self.sanction(who, sanction, changes.into_iter(), messages);
     }
 
     /// Each description repeats the fields that it leaves alone, even those of one that the last record

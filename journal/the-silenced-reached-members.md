@@ -1,0 +1,13 @@
+# One who awaited approval reached all members (W6)
+
+**Found by** a tester, a model.
+
+**How it showed.** A banned person signed up again, joined, and waited for approval. He listed all members, and his abusive name came to their sidebars by requests and invitations, and was offered as a mention.
+
+**Cause.** A community's rules covered only its messages, typing and reports.
+
+**Fix.** `members` does not list the waiting and plain members to each other, and gives no `mention` for the waiting. Messages still show their authors' ids, so requests and invitations are checked too. The sender's node refuses one to a member of a community that silences him, unless the two share another room. The reader's node does not list those of one who is banned or waiting, which covers what was sent before he was silenced.
+
+**Tests.** `one_who_may_not_write_reaches_no_member…`.
+
+**Cost.** A friend's earlier request is hidden while he waits. An account that never joins can still write to any id that it knows, as everywhere.
