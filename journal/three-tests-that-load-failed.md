@@ -14,5 +14,5 @@
 
 **Two mended cases failed the same run.**
 
-- `torn_users_file_stops_start` had 60 s, and takes about 220. Its stores are paused, so each new user now waits 6 s and gets `503`. It has the time now, but **it confirms no new user**, so it checks only Ann, Eve and the start. It should ask for changes that need not be stored.
+- `torn_users_file_stops_start` had 60 s, and takes about 220. Its stores are paused, so each new user now waits 6 s and gets `503`. It now asks for users that need not be stored, and wants some confirmed.
 - `start_holds_stamped_publishes` could not make its load beside a compiler and other tests. That set-up is now tried again. Alone it passed 3 of 3.

@@ -39,7 +39,7 @@ with OperatedNetwork() as net:
             relay.process = subprocess.Popen([*command, "--config", relay.config], stderr=subprocess.DEVNULL)
             found, name = [names()], f"u{call}-{number}"
             if found[0] is not None:
-                status, _ = relay.call("POST", "/v1/users", json.dumps({"name": name}))
+                status, _ = relay.call("POST", "/v1/users", json.dumps({"name": name, "unstored": True}))
                 os.kill(
                     int(Path(f"/proc/{relay.child.pid}/task/{relay.child.pid}/children").read_text()), signal.SIGKILL
                 )
@@ -59,4 +59,5 @@ with OperatedNetwork() as net:
                 break
             tried += 1
     assume(tried >= 15 or CONTROL, f"only {tried} calls failed")
+    assume(len(confirmed) > 1, "no new user was confirmed")
     finish(not faults, f"of {tried} failed calls, these cost a user, a revocation or a start: {faults}")

@@ -92,9 +92,14 @@ impl Progress {
         self.doubt.filter(|it| *it != Doubt::Unread).map(Doubt::reason)
     }
 
-    /// Why users must wait, if there are any.
+    /// Why users must wait, if there are any, or turn to a sibling.
     pub fn not_ready(&self) -> Option<&'static str> {
-        self.doubt.filter(|it| *it == Doubt::Unread && self.has_users).map(Doubt::reason)
+        let is_closed = |doubt: &Doubt| match doubt {
+            Doubt::Unread => self.has_users,
+            Doubt::Replaced => true,
+            _ => false,
+        };
+        self.doubt.filter(is_closed).map(Doubt::reason)
     }
 
     /// What else the operator should know.
