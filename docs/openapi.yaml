@@ -1621,6 +1621,7 @@ paths:
                         quota: { $ref: "#/components/schemas/Amounts" }
                         used: { $ref: "#/components/schemas/Amounts" }
                         added_at: { $ref: "#/components/schemas/Time" }
+                        account: { $ref: "#/components/schemas/RoomAccount" }
                         over_quota: { type: boolean, description: "Past a quota, or past their part of the node's allowance." }
         default: { $ref: "#/components/responses/Error" }
     post:
@@ -1685,6 +1686,7 @@ paths:
                 properties:
                   code: { type: string }
                   expires_at: { $ref: "#/components/schemas/Time" }
+                  account: { $ref: "#/components/schemas/RoomAccount" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/siblings:
@@ -1965,6 +1967,13 @@ components:
         publish: { type: [integer, "null"], minimum: 0 }
         read: { type: [integer, "null"], minimum: 0 }
 
+    RoomAccount:
+      type: object
+      description: A user as people see her in rooms. Left out until she has an account.
+      required: [id, name]
+      properties:
+        id: { type: string }
+        name: { type: [string, "null"], description: Null while the node cannot tell. }
     Amounts:
       description: Bytes in 30 days. A message counts as its payload and 256 bytes.
       type: object

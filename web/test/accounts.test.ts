@@ -189,8 +189,8 @@ for (const [name, isOpen] of [
     await cluster.revokeUser(relay, name);
     const traces = new RegExp(`private|draft|${user.token}`);
     if (isOpen) {
-      await page.getByText("Sign in again").waitFor();
-      await page.keyboard.type(", and more");
+      await page.getByRole("alert").getByText("revoked").waitFor();
+      assert.doesNotMatch(await page.content(), traces);
       await eventually(async () => assert.doesNotMatch(await storage(page), traces));
     }
     await page.goto(relay.url);

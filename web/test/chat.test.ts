@@ -423,5 +423,5 @@ test("neither an unsigned message nor a look-alike node passes for one's own", a
 test("a revoked user is told so", async (t) => {
   const page = await chat(t, "lobby", await cluster.addUser(relay, { name: "eve" }));
   await cluster.revokeUser(relay, "eve");
-  await page.getByRole("status").getByText("Sign in again").waitFor();
+  await page.getByRole("alert").getByText("revoked").waitFor();
 });

@@ -137,7 +137,8 @@ test("a second device has the user's rooms until it is revoked", async (t) => {
   await shows(kiosk, ["from the laptop"]);
   assert.equal(await composer(kiosk).isVisible(), false);
   await press(ada.page, "Revoke");
-  await kiosk.getByText("revoked").first().waitFor();
+  await kiosk.getByRole("alert").getByText("revoked").waitFor();
+  assert.doesNotMatch(await kiosk.content(), /from the laptop|Garden/);
 });
 
 test("an exported account has its rooms on another node", async (t) => {

@@ -203,8 +203,8 @@ test("a sign-out asks too about messages that found no room in the browser", asy
   assert.match(await Promise.race([asked, left.then(() => "signed out")]), /not stored yet/);
 });
 
-test("a message that may be stored is not called refused when its token is revoked", async (t) => {
-  const page = await openChat(t, "revoked", await cluster.addUser(relay, { name: "eve" }));
+test("a message that may be stored is not called refused when its topic is blocked", async (t) => {
+  const page = await openChat(t, "barred", await cluster.addUser(relay, { name: "eve" }));
   await intercept(page, {
     answer(frame) {
       if (frame.type === "published") Object.assign(frame, UNAVAILABLE);
@@ -214,9 +214,11 @@ test("a message that may be stored is not called refused when its token is revok
   await reaches(page, "Live");
   await say(page, "stored");
   await page.getByText("Retrying.").waitFor();
-  await cluster.revokeUser(relay, "eve");
-  const verdict = await page.getByText(/^(Unconfirmed|Refused)\.\s*$/).textContent();
-  assert.deepEqual([verdict, await history("revoked")], ["Unconfirmed. ", ["stored"]]);
+  await cluster.block(relay, "barred", async () => {
+    const verdict = await page.getByText(/^(Unconfirmed|Refused)\.\s*$/).textContent();
+    assert.equal(verdict, "Unconfirmed. ");
+  });
+  await eventually(async () => assert.deepEqual(await history("barred"), ["stored"]));
 });
 
 test("a message that only another tab has tried is not called refused", async (t) => {
@@ -235,10 +237,19 @@ test("a message that only another tab has tried is not called refused", async (t
     assert.equal((await unsealedUnsent(page, user)).match(/sent_at/g)?.length, 2),
   );
   await other.close();
-  await cluster.revokeUser(relay, "fay");
   const verdicts = page.getByText(/^(Unconfirmed|Refused)\.\s*$/);
-  await verdicts.nth(1).waitFor();
+  await cluster.block(relay, "elsewhere", () => verdicts.nth(1).waitFor());
   assert.deepEqual(await verdicts.allTextContents(), ["Unconfirmed. ", "Unconfirmed. "]);
+});
+
+test("a revocation discards unsent messages unasked, and does not call them refused", async (t) => {
+  const page = await openChat(t, "revoked", await cluster.addUser(relay, { name: "gil" }));
+  await outage(page);
+  await say(page, "waiting");
+  await page.getByText("Retrying.").waitFor();
+  await cluster.revokeUser(relay, "gil");
+  await page.getByRole("alert").getByText("may still appear").waitFor();
+  assert.doesNotMatch(await page.content(), /waiting/);
 });
 
 test("a message whose stamp has lapsed is unconfirmed, and goes again only when asked", async (t) => {

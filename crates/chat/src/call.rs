@@ -391,6 +391,10 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip_deserializing)]
     BackUp {},
+    /// Likewise: the name of each of these accounts of the node's users.
+    #[command(skip)]
+    #[serde(skip_deserializing)]
+    NamesOf(Vec<String>),
     /// Likewise: reads all that has been acknowledged in a room.
     #[command(skip)]
     #[serde(skip_deserializing)]

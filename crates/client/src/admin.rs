@@ -103,6 +103,17 @@ pub struct Reset {
     /// For [`Endpoint::sign_up`].
     pub code: String,
     pub expires_at: String,
+    /// Whose it is, unless the user has no account yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account: Option<RoomAccount>,
+}
+
+/// A user as people see them in rooms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoomAccount {
+    pub id: String,
+    /// `None` while the node cannot tell.
+    pub name: Option<String>,
 }
 
 /// What a node means by `revocations_owed` in its status.
@@ -159,6 +170,8 @@ pub struct Account {
     /// Releases before 0.6.0 did not note it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_at: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account: Option<RoomAccount>,
 }
 
 /// Bytes in 30 days.

@@ -47,6 +47,13 @@ impl Endpoint {
         Self { route: Route::new(self.first(), known, Some(Box::new(on_change))).into() }
     }
 
+    /// That of the node in use, without any proxy's password, and with no slash at its end.
+    pub fn url(&self) -> String {
+        let place = self.route.current();
+        let (scheme, _) = place.url.split_once("://").expect("it was checked");
+        format!("{scheme}://{}{}", place.authority, place.prefix)
+    }
+
     fn at(first: Place) -> Self {
         Self { route: Route::new(first, &[], None).into() }
     }

@@ -31,7 +31,7 @@ pub mod wire;
 
 pub use admin::{
     Account, Accounts, AddressStatus, Amounts, Checkpoint, Disclosure, Peer, REVOCATIONS_OWED,
-    Reset, SECRET_CHANGED, SHARED_URL, Status, UNSTORED, USERS_RESTORED, User,
+    Reset, RoomAccount, SECRET_CHANGED, SHARED_URL, Status, UNSTORED, USERS_RESTORED, User,
 };
 pub use client::Client;
 pub use endpoint::Endpoint;

@@ -27,7 +27,7 @@ pub use admin_token::set_admin_token;
 pub use network::Progress;
 pub use remedy::Remedy;
 pub use siblings::Siblings;
-pub use sign_ups::{Claim, FormerLink};
+pub use sign_ups::{Claim, FormerLink, spent_link};
 pub use usage_files::USAGE_FILE;
 use usage_files::UsageFiles;
 
@@ -305,6 +305,7 @@ impl Users {
                 used: amounts(usage.used()),
                 over_quota: usage.check(Kind::Publish).and(usage.check(Kind::Read)).is_err(),
                 added_at: person.since.map(remedy::date),
+                account: accounts::in_rooms(&state.replica.log, person.id),
             })
         };
         let mut people = state.replica.log.users_after(after);

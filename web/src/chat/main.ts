@@ -10,7 +10,7 @@ import { onNotificationClick } from "../page/push.ts";
 import { HOME, isSignedIn, store } from "../page/session.ts";
 import { withSiblings } from "../page/siblings.ts";
 import { isInSight, onSightChange } from "../page/sight.ts";
-import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
+import { brand, signIn, signOutButton, signOutIfRevoked } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
 import { Account } from "../rooms/account.ts";
 import { roomList, unreadRooms } from "../rooms/list.ts";
@@ -41,13 +41,13 @@ const linked = new URLSearchParams(location.hash.slice(1));
 const [signUpCode, resetCode] = [linked.get("signup"), linked.get("reset")];
 const [roomLink, messageLink, topicLink] = ["join", "message", "topic"].map((it) => linked.get(it));
 if (signUpCode) await signUp(signUpCode, { join: roomLink ?? undefined });
-else if (resetCode) await signUp(resetCode, { isReset: true });
+else if (resetCode) await signUp(resetCode, { isReset: true, user: linked.get("user") });
 const hint = "Chat with the token that this node's operator gave you.";
 const [client, endpoint] = await signIn(hint, async (home) => {
   const endpoint = withSiblings(home);
   const onLink = (reason?: LedgerpostError) => {
     trouble = reason;
-    forgetIfRevoked(endpoint.token, reason);
+    signOutIfRevoked(endpoint.token, reason, hasUnsent);
     changed();
   };
   return [await Client.connect(endpoint, { onLink }), endpoint] as const;
@@ -55,7 +55,8 @@ const [client, endpoint] = await signIn(hint, async (home) => {
 const saved = new Saved(new Vault(endpoint.token, mergeEntry), client.identity.user);
 const topics = new Topics(client, saved, changed);
 const topicPane = new TopicPane(client.identity, topics, saved, changed);
-const account = new Account(endpoint, saved, () => {
+const account: Account = new Account(endpoint, saved, () => {
+  signOutIfRevoked(endpoint.token, account.problem, hasUnsent);
   changed();
   // A hidden tab gets no frames, and only its title shows.
   if (document.hidden) drawTitle();

@@ -106,7 +106,6 @@ export const stateDot = (state: string) =>
 /** Why nothing comes, and what will happen. */
 export function outage(down: unknown, isOffline: boolean): string {
   const say = (outlook: string) => `${sentence(down)} ${outlook}`;
-  if (hasCode(down, "unauthorized")) return say("Sign in again.");
   if (hasCode(down, "forbidden")) return say("The topic opens by itself once that ends.");
   if (!isTemporary(down)) return say("Reload the page.");
   return say(`${isOffline ? "Reconnecting" : "New messages are held up"}; nothing will be missed.`);

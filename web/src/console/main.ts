@@ -4,7 +4,7 @@ import { isTemporary } from "../client/error.ts";
 import { Admin } from "../client/index.ts";
 import { button, h, render } from "../page/dom.ts";
 import { count, nodeId, sentence } from "../page/format.ts";
-import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
+import { brand, signIn, signOutButton, signOutIfRevoked } from "../page/sign-in.ts";
 import { bill } from "./bill.ts";
 import { chart } from "./chart.ts";
 import { Neighbours } from "./neighbours.ts";
@@ -42,7 +42,7 @@ while (problem === undefined || isTemporary(problem)) {
     (error: unknown) => (problem = error),
   );
 }
-forgetIfRevoked(token, problem);
+signOutIfRevoked(token, problem);
 draw();
 
 async function read(admin: Admin) {

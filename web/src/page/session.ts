@@ -5,8 +5,17 @@ export const HOME = new URL(".", location.href);
 /** Counts sign-outs. A tab that signed in at another count is signed out, even if it slept. */
 export const SIGN_OUTS = `ledgerpost.sign-outs ${HOME.pathname}`;
 
+let hasEnded = false;
+
 export const isSignedIn = () =>
-  sessionStorage.getItem(SIGN_OUTS) === localStorage.getItem(SIGN_OUTS);
+  !hasEnded && sessionStorage.getItem(SIGN_OUTS) === localStorage.getItem(SIGN_OUTS);
+
+/** From now until it has loaded again, this tab shows nothing and saves nothing. */
+export function closePage(): void {
+  hasEnded = true;
+  document.body.replaceChildren();
+  location.reload();
+}
 
 export const keysUnder = (prefix: string, storage = localStorage) =>
   Object.keys(storage).filter((it) => it.startsWith(prefix));

@@ -5,7 +5,7 @@ import type { Endpoint } from "../client/index.ts";
 import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
 import { endPush } from "./push.ts";
-import { HOME, isSignedIn, SIGN_OUTS, store } from "./session.ts";
+import { closePage, HOME, isSignedIn, SIGN_OUTS, store } from "./session.ts";
 import { closeVault, lockVaults, lossAtSignOut } from "./vault.ts";
 
 /** The two pages take different tokens, so each keeps its own. */
@@ -16,6 +16,9 @@ const KEY = tokenKey(PAGE);
 /** The console's token is the admin's. */
 const REMEMBERS_BY_DEFAULT = PAGE !== "console";
 const FAREWELL_MS = 2000;
+/** Why this tab was signed out unasked, for the page that loads next. */
+const ENDED = `ledgerpost.ended ${HOME.pathname}`;
+const DISCARDED = ". Your unsent messages are discarded, but one that was tried may still appear";
 
 // Following a link to the open page changes only the fragment, and loads nothing by itself.
 addEventListener("hashchange", () => location.reload());
@@ -38,10 +41,11 @@ export async function signIn<T>(
   ).toString();
   history.replaceState(null, "", location.pathname + (goal && `#${goal}`));
 
-  if (!isSignedIn()) forgetSession();
-  let token = linked ?? sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
+  const ended = sessionStorage.getItem(ENDED) ?? undefined;
+  if (ended || !isSignedIn()) forgetSession();
+  let token = linked ?? sessionStorage.getItem(KEY) ?? (ended ? null : localStorage.getItem(KEY));
   let remember = token === null ? REMEMBERS_BY_DEFAULT : token === localStorage.getItem(KEY);
-  for (let problem: unknown; ;) {
+  for (let problem: unknown = ended; ;) {
     if (token !== null) {
       try {
         const signOuts = localStorage.getItem(SIGN_OUTS);
@@ -75,7 +79,7 @@ export function offerToken(token: string, remember: boolean): void {
  * If `error` says that `token` is no good, clears what a sign-out would, but for that token alone:
  * nobody was asked, so another account's tabs lose nothing. Returns whether it was remembered.
  */
-export function forgetIfRevoked(token: string, error: unknown): boolean {
+function forgetIfRevoked(token: string, error: unknown): boolean {
   if (!hasCode(error, "unauthorized")) return false;
   const wasRemembered = localStorage.getItem(KEY) === token;
   for (const storage of [localStorage, sessionStorage]) {
@@ -84,6 +88,15 @@ export function forgetIfRevoked(token: string, error: unknown): boolean {
   }
   closeVault(token);
   return wasRemembered;
+}
+
+/** The same for a page that is open, which then leaves nothing on the screen, and asks for a token. */
+export function signOutIfRevoked(token: string, error: unknown, hasUnsent = () => false): void {
+  if (!hasCode(error, "unauthorized") || !isSignedIn()) return;
+  const why = error.message + (hasUnsent() ? DISCARDED : "");
+  forgetIfRevoked(token, error);
+  endSession();
+  sessionStorage.setItem(ENDED, why);
 }
 
 /** The site may have other pages, whose keys are not ours to remove. */
@@ -96,7 +109,7 @@ function endSession(): void {
   // A sign-out changes several keys, and a reload for each would cut the one before it short.
   removeEventListener("storage", followSignOut);
   forgetSession();
-  location.reload();
+  closePage();
 }
 
 function followSignOut(): void {

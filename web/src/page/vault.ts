@@ -16,11 +16,6 @@ export const UNSENT = "unsent ";
 const isUnsent = (key: string) => key.split(" ")[3] === UNSENT.trim();
 const remove = (keys: string[], storage = localStorage) =>
   keys.forEach((key) => storage.removeItem(key));
-/**
- * By prefix, the unsent messages of tokens that the node has turned down. They are kept in memory alone,
- * since only their stamps tell whether they may have been stored.
- */
-const closed = new Map<string, Map<string, string | null>>();
 
 /** The question to ask before a sign-out, if that would lose something. A full storage lacks some. */
 export function lossAtSignOut(hasUnsent: boolean): string | undefined {
@@ -39,11 +34,7 @@ export function lockVaults(): void {
 
 /** Leaves of one token's vault what a sign-out would. */
 export function closeVault(token: string): void {
-  const prefix = prefixOf(new Seal(token));
-  const keys = keysUnder(prefix + UNSENT);
-  if (!closed.has(prefix))
-    closed.set(prefix, new Map(keys.map((it) => [it, localStorage.getItem(it)])));
-  remove(keys);
+  remove(keysUnder(prefixOf(new Seal(token)) + UNSENT));
   for (const storage of [localStorage, sessionStorage]) {
     remove(keysUnder(plainPrefix(token), storage), storage);
   }
@@ -64,7 +55,6 @@ export class Vault {
   ) {
     this.seal = new Seal(token);
     [this.prefix, this.tabPrefix] = [prefixOf(this.seal), plainPrefix(token)];
-    closed.delete(this.prefix);
     moveOldVault(token, (name, value) => this.takeOver(name, value));
     store(RESERVE, "");
   }
@@ -76,14 +66,13 @@ export class Vault {
   }
 
   get(name: string): string | undefined {
-    const key = this.key(name);
-    const sealed = closed.get(this.prefix)?.get(key) ?? localStorage.getItem(key);
+    const sealed = localStorage.getItem(this.key(name));
     return sealed ? this.seal.open(sealed) : undefined;
   }
 
   /** Removes the entry if there is no `value`. False if the storage is full, or we are signed out. */
   set(name: string, value?: string): boolean {
-    if (!this.isOpen) return false;
+    if (!isSignedIn()) return false;
     if (value !== undefined) return store(this.key(name), this.seal.close(value));
     localStorage.removeItem(this.key(name));
     return true;
@@ -118,15 +107,11 @@ export class Vault {
 
   /** Sets an entry that only this tab has, or removes it if `value` is empty. */
   setForTab(name: string, value: string): void {
-    if (value && this.isOpen) sessionStorage.setItem(this.tabPrefix + name, value);
+    if (value && isSignedIn()) sessionStorage.setItem(this.tabPrefix + name, value);
     else sessionStorage.removeItem(this.tabPrefix + name);
   }
 
   private key(name: string): string {
     return this.prefix + (name.startsWith(UNSENT) ? name : this.seal.close(name));
-  }
-
-  private get isOpen(): boolean {
-    return isSignedIn() && !closed.has(this.prefix);
   }
 }

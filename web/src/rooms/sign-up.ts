@@ -9,10 +9,17 @@ import { brand, offerToken, remembersToken } from "../page/sign-in.ts";
 
 const RESET = "You keep your account and rooms. All your earlier tokens and devices stop working.";
 
+interface Options {
+  isReset?: boolean;
+  join?: string;
+  /** Whose account a reset opens, as its link says. */
+  user?: string | null;
+}
+
 /** Resolves once the sign-in that follows has a token to use. */
 export async function signUp(
   code: string,
-  { isReset = false, join }: { isReset?: boolean; join?: string } = {},
+  { isReset = false, join, user }: Options = {},
 ): Promise<void> {
   const name = h("input", { id: "name", required: true, dir: "auto" });
   const alert = h("p", { class: "bad", role: "alert" });
@@ -30,6 +37,8 @@ export async function signUp(
       "You also join a room, whose members will see your name. ",
       h("a", { href: `#join=${encodeURIComponent(join)}` }, "I have a token already."),
     );
+  const whose =
+    user && h("p", {}, "This link is for ", h("bdi", {}, user), ". If that is not you, stop here.");
   let tries = 0;
   while (!token) {
     const trust = h(
@@ -37,7 +46,7 @@ export async function signUp(
       "muted",
       "This node's operator can read all that you read and write here.",
     );
-    if (isReset) await ask("Get a new token", h("p", "muted", RESET), alert);
+    if (isReset) await ask("Get a new token", whose, h("p", "muted", RESET), alert);
     else
       await ask("Sign up", trust, invited, h("label", { for: "name" }, "Your name"), name, alert);
     const endpoint = { url: HOME, token: "none" };

@@ -89,6 +89,10 @@ impl Engine {
         let now = self.model.clock().wall();
         match call {
             Call::SignUp { .. } => {}
+            Call::NamesOf(ids) => {
+                let name = |id: &String| Some(&self.model.driver.account(id.parse().ok()?)?.name);
+                return Ok(Some(ids.iter().map(|id| json!(name(id))).collect()));
+            }
             Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
                 return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
             }
@@ -347,6 +351,7 @@ impl Engine {
             | Call::SignUpLink { .. }
             | Call::CloseSignUps {}
             | Call::SignUp { .. }
+            | Call::NamesOf(_)
             | Call::NoteAttempt(_)
             | Call::Recover { .. } => unreachable!("it has been answered"),
         }

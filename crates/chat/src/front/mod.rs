@@ -36,6 +36,8 @@ const MAX_SIGN_UPS: usize = 4;
 
 /// The token must be given, whatever becomes of the join that follows a sign-up.
 const JOIN_WITHIN: std::time::Duration = std::time::Duration::from_secs(5);
+/// The operator must get the list of users, though the engine be stuck.
+const NAMES_WITHIN: std::time::Duration = std::time::Duration::from_secs(3);
 
 pub struct Chat {
     pub service: Arc<Service>,
@@ -129,7 +131,12 @@ impl Chat {
         if look_up(code.clone()).await?.is_none() {
             self.service.users.await_news_for_a_stranger().await?;
         }
-        let is_reset = look_up(code.clone()).await? == Some(true);
+        let known = look_up(code.clone()).await?;
+        // Only a reset comes without a name.
+        if known.is_none() && name.is_empty() {
+            return Err(users::spent_link());
+        }
+        let is_reset = known == Some(true);
         if !is_reset && !rooms::record::is_name(&name) {
             return Err(invalid(rooms::Error::<Refusal>::Name));
         }
@@ -167,6 +174,17 @@ impl Chat {
             }
         }
         Ok(answer)
+    }
+
+    /// Gives these accounts the names that people see in rooms, unless the engine fails.
+    pub async fn name_accounts(self: &Arc<Self>, accounts: Vec<&mut client::RoomAccount>) {
+        if accounts.is_empty() {
+            return;
+        }
+        let call = Call::NamesOf(accounts.iter().map(|it| it.id.clone()).collect());
+        let answer = tokio::time::timeout(NAMES_WITHIN, self.run_errand(None, call, None)).await;
+        let names: Option<Vec<_>> = answer.ok().and_then(|it| it.ok()?.parse().ok());
+        accounts.into_iter().zip(names.unwrap_or_default()).for_each(|(it, name)| it.name = name);
     }
 
     fn errands(self: &Arc<Self>) -> mpsc::UnboundedSender<Errand> {

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri};
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use base::NodeId;
 use client::{Code, Refusal, invalid};
 use serde_json::{Value, json};
@@ -78,19 +78,18 @@ pub async fn import(admin: Admin, body: Body) -> Result<Json<mesh::Imported>> {
     Ok(Json(admin.service()?.import(records).await?))
 }
 
-pub async fn users(admin: Admin, uri: Uri) -> Result<Response> {
+pub async fn users(admin: Admin, uri: Uri) -> Result<Json<client::Accounts>> {
     #[derive(serde::Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Options {
         #[serde(default)]
         after: String,
     }
-    let options = extract::query(&uri);
-    on_disk(admin, |users| {
-        let Options { after } = options.map_err(|failure| failure.0)?;
-        Ok(Json(users.report(&after)).into_response())
-    })
-    .await
+    let Options { after } = extract::query(&uri)?;
+    let mut report = on_disk(admin.clone(), move |users| Ok(users.report(&after))).await?;
+    let accounts = report.users.iter_mut().filter_map(|it| it.account.as_mut());
+    admin.chat()?.name_accounts(accounts.collect()).await;
+    Ok(Json(report))
 }
 
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
@@ -118,13 +117,14 @@ pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn reset_user(admin: Admin, uri: Uri) -> Result<Json<Value>> {
+pub async fn reset_user(admin: Admin, uri: Uri) -> Result<Json<client::Reset>> {
     let name = extract::path_name(&uri)?;
     admin.service()?.users.await_trust().await?;
     admin.service()?.users.await_news().await?;
-    let (code, expires) = on_disk(admin.clone(), move |users| users.reset(&name)).await?;
+    let mut reset = on_disk(admin.clone(), move |users| users.reset(&name)).await?;
     admin.service()?.users.await_stored().await?;
-    Ok(Json(json!({ "code": code, "expires_at": sessions::json::Time(expires.0) })))
+    admin.chat()?.name_accounts(Vec::from_iter(&mut reset.account)).await;
+    Ok(Json(reset))
 }
 
 pub async fn set_quota(admin: Admin, uri: Uri, body: Body) -> Result<StatusCode> {

@@ -1,8 +1,9 @@
 //! `ledgerpost user`.
 
 use anyhow::Result;
-use client::{Account, Accounts, Disclosure, User};
+use client::{Account, Accounts, Disclosure, Endpoint, RoomAccount, User};
 use node::Size;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 
 use super::print::{self, Format, bytes, safe, say};
@@ -31,7 +32,7 @@ enum Action {
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         burst: Option<u32>,
     },
-    /// Lists the users, their limits and what they have used in 30 days, heaviest first, and who was reset or exported.
+    /// Lists the users, their accounts in rooms, their limits and what they have used in 30 days, heaviest first, and who was reset or exported.
     List,
     /// Sets what a user may use in 30 days. What is left out goes back to the node's default.
     Quota {
@@ -98,10 +99,17 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             if format.json {
                 return print::json(&reset);
             }
+            let who = match &reset.account {
+                Some(account) => format!("{name}, {} in rooms", in_rooms(account)),
+                None => name,
+            };
             eprintln!(
-                "The tokens of {0} have ended. This code works once, for a day: open http://NODE/#reset=CODE, \
-                or run `ledgerpost room sign-up CODE`.",
-                safe(&name)
+                "Ended the tokens of {}. This link works once, for a day, and so does `ledgerpost room \
+                sign-up` with the code below it.\n{}/#reset={}&user={}",
+                safe(&who),
+                safe(&public_url(&endpoint).await),
+                safe(&reset.code),
+                utf8_percent_encode(&who, NON_ALPHANUMERIC)
             );
             Ok(say!("{}", safe(&reset.code))?)
         }
@@ -124,18 +132,31 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     }
 }
 
+/// Where users reach the node. Only a sibling has been told, and for any other it is where this command does.
+async fn public_url(endpoint: &Endpoint) -> String {
+    let own = |it: client::Status| it.siblings.into_iter().find(|sibling| sibling.node == it.id);
+    endpoint.status().await.ok().and_then(own).map_or_else(|| endpoint.url(), |it| it.url)
+}
+
+/// The start of its id, as the page shows it, and its name.
+fn in_rooms(RoomAccount { id, name }: &RoomAccount) -> String {
+    format!("{id:.8}{}", name.as_ref().map(|it| format!(" “{it}”")).unwrap_or_default())
+}
+
 fn list(Accounts { mut users, admin_used, disclosures, .. }: Accounts) -> Result<()> {
     users.sort_by_key(|it| std::cmp::Reverse(it.used.publish + it.used.read));
     let limit = |limit: Option<u32>| limit.map_or("-".to_owned(), |it| it.to_string());
-    let row = |Account { user, quota, used, over_quota, added_at }| {
+    let row = |Account { user, quota, used, over_quota, added_at, account }| {
         let part = |used, quota| format!("{} of {}", bytes(used), bytes(quota));
         let (published, read) = (part(used.publish, quota.publish), part(used.read, quota.read));
         let state = if over_quota { "over quota" } else { "ok" };
         let added = added_at.as_deref().map_or("-".into(), to_the_second);
-        [user.name, limit(user.rate), limit(user.burst), published, read, added, state.into()]
+        let (rate, burst) = (limit(user.rate), limit(user.burst));
+        let account = account.as_ref().map_or("-".into(), in_rooms);
+        [user.name, rate, burst, published, read, added, state.into(), account]
     };
-    let head = ["NAME", "RATE", "BURST", "PUBLISHED", "READ", "ADDED", "STATE"].map(String::from);
-    print::table([head].into_iter().chain(users.into_iter().map(row)))?;
+    let head = ["NAME", "RATE", "BURST", "PUBLISHED", "READ", "ADDED", "STATE", "IN ROOMS"];
+    print::table([head.map(String::from)].into_iter().chain(users.into_iter().map(row)))?;
     eprintln!(
         "The admin published {} and read {}.",
         bytes(admin_used.publish),

@@ -154,6 +154,11 @@ impl Users {
     }
 }
 
+/// The user's account, without its name, which only the chat knows.
+pub(super) fn in_rooms(log: &Log, user: Id) -> Option<client::RoomAccount> {
+    Some(client::RoomAccount { id: log.account(user)?.id.to_string(), name: None })
+}
+
 /// See [`Subject::AccountSeed`]. It goes into the log before the record that calls for it.
 pub(super) fn new_seed(log: &Log, user: Id) -> Record {
     log.change(Subject::AccountSeed, user, crate::random::<32>().into(), clock::wall_clock())

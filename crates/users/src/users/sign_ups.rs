@@ -35,8 +35,9 @@ pub struct FormerLink {
     pub series: Option<Id>,
 }
 
-fn no_sign_up() -> Refusal {
-    Refusal::new(Code::Forbidden, "that sign-up link is used up or has expired; ask the operator")
+/// For a link of a sign-up or of a reset.
+pub fn spent_link() -> Refusal {
+    Refusal::new(Code::Forbidden, "that link is used up or has expired; ask the operator")
 }
 
 impl Users {
@@ -49,8 +50,8 @@ impl Users {
         self.add(state, &[Record::Link { code: hash(&code.0), link }]).map(|()| code)
     }
 
-    /// [Ends](Self::end) all tokens of a user. Returns the code of a link that gives her another, and its end.
-    pub fn reset(&self, name: &str) -> Result<(Token, Stamp), Refusal> {
+    /// [Ends](Self::end) all tokens of a user. Returns the link that gives her another.
+    pub fn reset(&self, name: &str) -> Result<client::Reset, Refusal> {
         let state = &mut *self.state.lock();
         // The name may have passed to somebody else, who would get this account.
         state.replica.doubt().map_or(Ok(()), Err)?;
@@ -63,7 +64,8 @@ impl Users {
         state.replica.add(&state.replica.log.reset(user, code));
         state.replica.add(&Record::Link { code, link });
         self.keep(state, Duration::MAX);
-        Ok((token, expires))
+        let account = super::accounts::in_rooms(&state.replica.log, user);
+        Ok(client::Reset { code: token.0, expires_at: super::remedy::date(expires), account })
     }
 
     /// Whether the link with this code leads to a user who has been [reset](Self::reset), if it is
@@ -180,7 +182,7 @@ impl State {
             && log.link(code).is_some_and(is_open)
             && !log.user_of_reset(code).is_some_and(|it| log.is_ended(it))
             && log.has_use_for(code, token);
-        if has_use { Ok(true) } else { Err(no_sign_up()) }
+        if has_use { Ok(true) } else { Err(spent_link()) }
     }
 
     pub(super) fn close_links(&mut self) {
