@@ -53,7 +53,7 @@ test("work done before the page opens is on its chart", async (t) => {
 
 test("the console has this month's bytes, with those sent to users", async (t) => {
   const page = await visit(t, link, PHONE);
-  await page.getByText(/^Given in \d{4}-\d\d$/).waitFor();
+  await page.getByText(/^Sent in \d{4}-\d\d$/).waitFor();
   await page.locator(".day-bar .send").first().waitFor({ state: "attached" });
   await assertFitsWidth(page);
 });

@@ -43,6 +43,13 @@ export interface Verdict {
 }
 
 /** A message of ours that is not acknowledged. */
+/** How far a room or a channel has been read. */
+interface Mark {
+  room: string;
+  channel?: string;
+  message: string;
+}
+
 export interface Unsent extends Place {
   /** Makes it one message, though two tabs send it. */
   key: string;
@@ -139,6 +146,15 @@ export class Saved {
 
   setChannelIn(room: string, channel = ""): void {
     this.vault.setForTab(`channel ${room}`, channel);
+  }
+
+  /** The last that this tab has made in each place, the latest first. */
+  get marks(): Mark[] {
+    return JSON.parse(this.vault.getForTab("marks") ?? "[]") as Mark[];
+  }
+
+  set marks(marks: Mark[]) {
+    this.vault.setForTab("marks", JSON.stringify(marks));
   }
 
   /** By the key of a room, a channel or a thread. */

@@ -69,7 +69,7 @@ export interface CommunityCalls {
     In<{ channel: string; name?: string; announcements?: boolean; closed?: boolean }>,
     None,
   ];
-  set_rules: [In<Rules>, None];
+  set_rules: [In<Rules>, { warning?: string }];
   approve: [In<{ who: string[] }>, None];
   time_out: [In<{ who: string; duration: string }>, None];
   ban: [In<{ who: string[] }>, None];

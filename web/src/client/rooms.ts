@@ -251,7 +251,7 @@ export interface Calls extends CommunityCalls {
   link: [In, { link: string }];
   close_links: [In<{ undo?: boolean }>, None];
   set_role: [To<{ role: Role }>, None];
-  remove: [To<{ ban?: boolean; purge?: boolean; undo?: boolean }>, None];
+  remove: [To<{ ban?: boolean; purge?: boolean; undo?: boolean }>, { warning?: string }];
   unban: [To, None];
   delete: [In<{ message: string }>, None];
   purge: [To, None];

@@ -18,11 +18,11 @@ const dayAndMonth = new Intl.DateTimeFormat(undefined, {
   timeZone: "UTC",
 });
 
-const given = (it: Bytes) => it.given_to_nodes + it.given_to_users;
-const taken = (it: Bytes) => it.taken_from_nodes + it.taken_from_users;
+const sent = (it: Bytes) => it.given_to_nodes + it.given_to_users;
+const received = (it: Bytes) => it.taken_from_nodes + it.taken_from_users;
 
 export function bill({ month, so_far, projected }: Bill, days: Record<string, Bytes>): Element {
-  const figures = (of: typeof given) => [
+  const figures = (of: typeof sent) => [
     gb.format(of(so_far) / 1e9),
     projected &&
       h("span", "muted", `, and ${gb.format(Math.round(of(projected) / 1e8) / 10)} by its end`),
@@ -34,7 +34,7 @@ export function bill({ month, so_far, projected }: Bill, days: Record<string, By
       h("span", "muted grow", projected ? "in each day" : "a projection needs an hour's run"),
       h("div", "legend", legend),
     ],
-    facts([`Given in ${month}`, figures(given)], [`Taken in ${month}`, figures(taken)]),
+    facts([`Sent in ${month}`, figures(sent)], [`Received in ${month}`, figures(received)]),
     chart(days),
   );
 }
@@ -43,13 +43,13 @@ function chart(days: Record<string, Bytes>): Element {
   const all = Object.entries(days);
   const today = Math.max(...all.map(([date]) => Date.parse(date)), 0);
   const x = (time: number) => 1 - ((today - time) / DAY_MS + 1) / DAYS;
-  const top = roundUp(Math.max(1000, ...all.flatMap(([, it]) => [given(it), taken(it)])));
+  const top = roundUp(Math.max(1000, ...all.flatMap(([, it]) => [sent(it), received(it)])));
   const bars = all.map(([date, it]) => {
     const slot = { x: x(Date.parse(date)), width: 1 / DAYS, top };
     return svg(
       "g",
       { class: "day-bar", "data-key": date },
-      svg("title", {}, `${date}\nGiven: ${bytes(given(it))}\nTaken: ${bytes(taken(it))}`),
+      svg("title", {}, `${date}\nSent: ${bytes(sent(it))}\nReceived: ${bytes(received(it))}`),
       stack({ store: it.given_to_nodes, send: it.given_to_users }, -1, slot),
       stack({ store: it.taken_from_nodes, send: it.taken_from_users }, 1, slot),
     );
@@ -59,6 +59,6 @@ function chart(days: Record<string, Bytes>): Element {
     const place = { class: "time", x: percent(x(time) + 0.5 / DAYS), y: "100%", dy: 20 };
     return svg("text", place, dayAndMonth.format(time));
   });
-  const label = `The bytes that this node gave and took on each of the last ${DAYS} days.`;
-  return mirrored({ label, top, format: bytes, sides: ["Given", "Taken"] }, [bars, labels]);
+  const label = `The bytes that this node sent and received on each of the last ${DAYS} days.`;
+  return mirrored({ label, top, format: bytes, sides: ["Sent", "Received"] }, [bars, labels]);
 }

@@ -35,7 +35,7 @@ export class Neighbours {
     const links = peers.map((peer) => sides(node, peer));
     const most = Math.max(...links.flatMap(({ gave, took }) => [total(gave), total(took)]));
     const connected = peers.filter((peer) => peer.connected).length;
-    const head = [...COLUMNS, "Refused"].map((name) => h("th", { scope: "col" }, name));
+    const head = [...COLUMNS, "Refused at those"].map((name) => h("th", { scope: "col" }, name));
     return card(
       "Neighbours",
       h(

@@ -46,11 +46,17 @@ export function totals(node: string, peers: Peer[]): Element {
 
 export function health({ counters, store }: Status): Element {
   const counter = (name: string) => count(counters[name] ?? 0);
+  // The table of neighbours has only those that their limits caused.
+  const causes = Object.keys(counters).flatMap((name): [string, string][] => {
+    const cause = /^refusals_sent_as_(.+)/.exec(name)?.[1]?.replaceAll("_", " ");
+    return cause ? [[`… as ${cause}`, counter(name)]] : [];
+  });
   const refusals = card(
     "Refusals",
     h("span", "muted", "since the node started"),
     facts(
-      ["Neighbours' requests", counter("refusals_sent")],
+      ["Neighbours' requests, for any cause", counter("refusals_sent")],
+      ...causes,
       ["Our users' publishes", counter("publishes_refused")],
       ["Our users' reads", counter("pages_refused")],
       ["Turned away at the API", counter("api_requests_shed")],

@@ -9,12 +9,16 @@ export class Dialog {
   private readonly element: HTMLDialogElement;
   private readonly closing = new AbortController();
   readonly closed = this.closing.signal;
+  /** What to ask before it closes, while it shows something that cannot be shown again. */
+  question?: string;
 
   constructor(title: string, ...content: Child[]) {
     const close = button("Close", () => this.close(), { class: "quiet" });
     const header = h("header", {}, h("h2", {}, h("bdi", {}, title)), close);
     this.element = h("dialog", { "aria-label": title }, header, this.alert, this.body);
     this.element.onclose = () => {
+      // A browser does not always let a page prevent that.
+      if (this.question && !confirm(this.question)) return this.element.showModal();
       this.closing.abort();
       this.element.remove();
     };
@@ -54,6 +58,11 @@ export class Dialog {
     const onsubmit = submitted(() => void this.run(action));
     return h("form", { onsubmit }, fields, h("button", "primary", label));
   }
+}
+
+/** Keeps on the screen what a call that has succeeded says of its limits. */
+export function showWarning({ warning }: { warning?: string }): void {
+  if (warning) new Dialog("Done, but", h("p", { class: "warn", role: "status" }, sentence(warning)));
 }
 
 export const field = (label: string, control: Element) =>

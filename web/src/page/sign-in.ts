@@ -45,6 +45,8 @@ export async function signIn<T>(
   if (ended || !isSignedIn()) forgetSession();
   let token = linked ?? sessionStorage.getItem(KEY) ?? (ended ? null : localStorage.getItem(KEY));
   let remember = token === null ? REMEMBERS_BY_DEFAULT : token === localStorage.getItem(KEY);
+  // A device's link is all that it has. It displaces no other token, which may be all that its user has.
+  if (linked && fragment.has("remember") && !remembersToken()) remember = true;
   for (let problem: unknown = ended; ;) {
     if (token !== null) {
       try {

@@ -13,12 +13,14 @@ import {
   type Unread,
   type Updates,
 } from "../client/rooms.ts";
+import { Route } from "../client/route.ts";
+import { HOME } from "../page/session.ts";
 import { isInSight } from "../page/sight.ts";
 import { noteNames } from "./names.ts";
 import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
 import { channelOf, isSamePlace, keyOf, type Place } from "./place.ts";
-import { Reading } from "./reading.ts";
+import { Reading, repeatMarks } from "./reading.ts";
 import { Roles } from "./roles.ts";
 import { Timeline } from "./timeline.ts";
 import { Uploads } from "./uploads.ts";
@@ -75,6 +77,11 @@ export class Account {
   get hasUnsent(): boolean {
     const isOwed = ({ id }: Room) => this.outboxes.get(id)?.outgoing.length;
     return this.uploads.isBusy || !!this.me?.rooms.some(isOwed);
+  }
+
+  /** The address of the node in use, which new links name. It ends with a slash. */
+  get home(): string {
+    return String(Route.of(this.endpoint).endpoint.url).replace(/\/?$/, "/");
   }
 
   /** The open one, in a community. */
@@ -161,7 +168,7 @@ export class Account {
     this.saved.openRoom = id;
     const room = (this.current = this.me?.rooms.find((room) => room.id === id));
     this.roles.follow(room);
-    const [place, left] = [room && this.placeIn(room, goal), this.timeline];
+    const [place, left] = [room && this.placeIn(room, { message, ...goal }), this.timeline];
     const isOpen = !!place && !!left && isSamePlace(place, left.place);
     const { unread, read } = this.countsOf(place);
     if (!isOpen) {
@@ -191,11 +198,13 @@ export class Account {
     this.changed();
   }
 
-  /** Without a goal, a community opens where it is or was open. */
-  private placeIn(room: Room, { channel, thread }: Goal): Place {
-    if (!room.community) return { room: room.id };
-    const open = this.timeline?.place;
-    if (!channel && open?.room === room.id && channelOf(room, open.channel)) return open;
+  /** Without a goal, a room stays where it is open, and a community opens where it was. */
+  private placeIn(room: Room, { channel, thread, message }: Goal): Place {
+    const { place: open, messages = [] } = this.timeline ?? {};
+    const isThere = !message || messages.some(({ id }) => id === message);
+    const stays = !channel && !thread && open?.room === room.id;
+    if (!room.community) return stays && isThere && !open.channel ? open : { room: room.id, thread };
+    if (stays && channelOf(room, open.channel)) return open;
     const known = channelOf(room, channel ?? this.saved.channelIn(room.id));
     return { room: room.id, channel: known?.id ?? GENERAL, thread };
   }
@@ -223,8 +232,8 @@ export class Account {
   /** The room does not show the message that a link has led to. */
   missLink(): void {
     if (!this.timeline?.start.around) return;
+    this.isLinkDead = this.timeline.start.around === this.linked;
     this.reload();
-    this.isLinkDead = true;
   }
 
   toNewest(): void {
@@ -281,13 +290,27 @@ export class Account {
     this.changed();
   }
 
+  /** The same at the reader's place, after the positions have changed. */
+  private reopen(): void {
+    const { isAtEnd, readerAt, place } = this.timeline ?? {};
+    this.reload();
+    this.newAfter = this.counts.unread ? this.counts.read : Infinity;
+    if (isAtEnd || !readerAt || !place) return;
+    [this.timeline, this.wanted] = [new Timeline(this, place, { around: readerAt }), readerAt];
+  }
+
   private async follow(onReady: () => void): Promise<void> {
     let after: number | undefined;
     for (let failures = 0; this.problem === undefined || mayPass(this.problem);) {
       try {
-        after ??= (await this.refresh()).cursor;
+        if (after === undefined) {
+          await this.connected();
+          if (this.home !== HOME.href) await repeatMarks(this);
+          after = (await this.refresh()).cursor;
+        }
         onReady();
         for await (const updates of (await this.connected()).follow(after)) {
+          if (updates.rebuilt) await repeatMarks(this);
           if (updates.me || updates.rebuilt) await this.refresh();
           [failures, this.problem] = [0, undefined];
           if (updates.rebuilt) break;
@@ -297,7 +320,7 @@ export class Account {
         // The node has rebuilt its rooms, so the positions that the page has may be gone.
         [after, this.earlier] = [this.me?.cursor, []];
         this.drop(() => true);
-        this.reload();
+        this.reopen();
       } catch (error) {
         [this.problem, this.ruledAt] = [error, -Infinity];
         this.changed();

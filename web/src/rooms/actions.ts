@@ -5,7 +5,6 @@ import type { Room, RoomMessage } from "../client/rooms.ts";
 import { copyable, Dialog, field } from "../page/dialog.ts";
 import { button, h } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
-import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { moderates } from "./people.ts";
 
@@ -24,6 +23,7 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
   });
   const reply = () => {
     dialog.close();
+    if (message.thread) account.open(room.id, { channel: message.channel, thread: message.thread.id });
     account.replyTo = message.id;
     account.changed();
   };
@@ -56,7 +56,7 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
     );
   const link = () =>
     dialog.show(
-      copyable("Link", `${HOME.href}#message=${room.id}.${message.id}`),
+      copyable("Link", `${account.home}#message=${room.id}.${message.id}`),
       h(
         "small",
         "muted",

@@ -4,7 +4,6 @@ import type { RoomChannel } from "../client/community.ts";
 import type { Room } from "../client/rooms.ts";
 import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog.ts";
 import { button, h, type Child } from "../page/dom.ts";
-import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { moderates } from "./people.ts";
 
@@ -13,15 +12,23 @@ const FOUNDER =
   "If an owner's account is stolen, import it as a new user and join: it outranks everybody.";
 const HOOK = "Whoever has this address can post here as you, with Slack's JSON. It is shown once.";
 
-/** `channels` has names, between commas or spaces. */
+const channelName = (typed: string) =>
+  typed.trim().toLowerCase().replace(/^#/, "").replace(/\s+/g, "-");
+
+/** `channels` has names, each after a comma or a `#`. */
 export async function createCommunity(account: Account, name: string, channels: string) {
-  const names = channels.toLowerCase().match(/[^\s,#]+/g) ?? [];
+  const names = channels.split(/[,#]/).map(channelName).filter(Boolean);
   const created = await account.call("create_community", { name, channels: names });
   const dialog = new Dialog("The founder's key");
+  dialog.question = "The founder's key cannot be shown again. Have you saved it?";
+  const done = () => {
+    dialog.question = undefined;
+    dialog.close();
+  };
   dialog.show(
     h("p", {}, FOUNDER),
     copyable("Founder key", created.founder_key),
-    button("I have saved it", () => dialog.close(), { class: "primary" }),
+    button("I have saved it", done, { class: "primary" }),
   );
   return created;
 }
@@ -33,10 +40,9 @@ export function showChannels(account: Account, room: Room): void {
   const dialog = new Dialog("Channels");
   const { call } = account;
   const mayChange = moderates(room) && !account.me?.device?.read_only;
-  const again = async () => {
-    const { rooms } = await account.refresh();
-    list(rooms.find(({ id }) => id === room.id) ?? room);
-  };
+  const current = async () =>
+    (await account.refresh()).rooms.find(({ id }) => id === room.id) ?? room;
+  const again = async () => list(await current());
 
   const edit = (it: RoomChannel) => {
     const name = nameInput(it.name);
@@ -72,12 +78,13 @@ export function showChannels(account: Account, room: Room): void {
 
   const list = ({ community }: Room) => {
     const [name, announcements] = [nameInput(), checkbox()];
-    const add = () =>
-      call("add_channel", {
-        room: room.id,
-        name: name.value.trim().toLowerCase().replace(/^#/, "").replace(/\s+/g, "-"),
-        announcements: announcements.checked,
-      }).then(again);
+    const add = async () => {
+      const fields = { name: channelName(name.value), announcements: announcements.checked };
+      // The node takes a name that it has for a retry, and succeeds.
+      const known = (await current()).community?.channels.map((it) => it.name) ?? ["general"];
+      if (known.includes(fields.name)) throw new Error("another channel has that name");
+      await call("add_channel", { room: room.id, ...fields }).then(again);
+    };
     dialog.show(
       community
         ? h("ul", "people", community.channels.map(row))
@@ -94,7 +101,8 @@ export function showChannels(account: Account, room: Room): void {
   list(room);
 }
 
-export function showHooks({ call, channel: open }: Account, room: Room): void {
+export function showHooks(account: Account, room: Room): void {
+  const { call, channel: open } = account;
   const dialog = new Dialog("Incoming webhooks");
   const list = async (news?: Child) => {
     const name = h("input", { required: true, dir: "auto" });
@@ -104,7 +112,7 @@ export function showHooks({ call, channel: open }: Account, room: Room): void {
       const fields = { room: room.id, name: name.value, channel: channel.value };
       const { path } = await call("add_hook", fields);
       const address = [
-        copyable("Its address", new URL(`.${path}`, HOME).href),
+        copyable("Its address", new URL(`.${path}`, account.home).href),
         h("small", "muted", HOOK),
       ];
       dialog.show(address);

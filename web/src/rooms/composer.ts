@@ -16,6 +16,7 @@ import { titleOf } from "./settings.ts";
 const MAX_TEXT = 60_000;
 const MAX_SUGGESTED = 4;
 const MAX_FOUND = 100;
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 /** A mention that is being typed, before the caret. */
 const BEGUN = /(?<![a-z0-9/])@[\p{XID_Continue}]*$/iu;
 const EVERYBODY: Person = { account: "", name: "Everybody here", mention: "@room", role: null };
@@ -66,6 +67,7 @@ export class Composer {
   private replyTo?: string;
   /** The room's members, while a mention is being typed. */
   private people?: Person[];
+  private timeoutEnd?: ReturnType<typeof setTimeout>;
 
   constructor(private readonly account: Account) {
     this.picker.onchange = () => {
@@ -91,6 +93,10 @@ export class Composer {
     const { account, input } = this;
     this.writing.hidden = !account.mayPost(room);
     render(this.rule, room.role && ruleFor(room, account.channel));
+    // No update tells that a timeout has run out.
+    clearTimeout(this.timeoutEnd);
+    const left = +new Date(room.community?.timed_out_until ?? 0) - Date.now();
+    if (left > 0) this.timeoutEnd = setTimeout(account.changed, Math.min(left, LONGEST_TIMER_MS));
     const isOpening = !this.place || keyOf(this.place) !== keyOf(place);
     if (isOpening) [input.value, this.people] = [account.saved.draftIn(keyOf(place)), undefined];
     const wantsFocus = isOpening || (account.replyTo && account.replyTo !== this.replyTo);

@@ -1,7 +1,7 @@
 // The account's invitations and rooms, as the list at the side shows them.
 
 import { avatar, unsentBadge } from "../chat/rows.ts";
-import type { Community } from "../client/community.ts";
+import { GENERAL, type Community } from "../client/community.ts";
 import type { Room, Unread } from "../client/rooms.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { count } from "../page/format.ts";
@@ -76,7 +76,7 @@ export function roomList(account: Account, opened: () => void): Child {
       account.hasProblemIn({ room: room.id }) && unsentBadge(),
       unread.has(room) && badges(room),
     ];
-    return entry(room.id, label, () => account.open(room.id), {
+    return entry(room.id, label, () => account.open(room.id, { channel: GENERAL }), {
       "aria-current": String(room === current),
     });
   };

@@ -3,7 +3,7 @@
 import { textOf } from "../chat/text.ts";
 import type { Entry, Report } from "../client/community.ts";
 import type { Person, Room } from "../client/rooms.ts";
-import { check, checkbox, Dialog, field, select } from "../page/dialog.ts";
+import { check, checkbox, Dialog, field, select, showWarning } from "../page/dialog.ts";
 import { h, render } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
 import type { Account } from "./account.ts";
@@ -20,7 +20,12 @@ const SLOW_SECONDS = [0, 5, 30, 120, 600, 3600];
 /** As many as one call approves or bans. */
 const PAGE = 500;
 const WAVE =
-  "All who joined in the last hour, or join from now on, then need approval, and what they have sent is hidden.";
+  "All who joined in the last hour, or join from now on, then need approval, and what they have sent is hidden. It stops no earlier member: ban those, or set slow mode.";
+
+const APPROVES =
+  "All who have joined so far are then approved, flooders too, and only a ban or a timeout silences them. Against a flood, use “Stop a spam wave”.";
+const UNFOLDS =
+  "All who wait for approval can then write, and their hidden messages are shown. Ban any spammers first.";
 
 export function showRules(account: Account, room: Room): void {
   const dialog = new Dialog("Moderate");
@@ -36,6 +41,11 @@ export function showRules(account: Account, room: Room): void {
     value: max_mentions,
   });
   [entry.value, slow.value] = [was, `${slow_mode}s`];
+  const effect = h("p", { class: "warn", role: "status" });
+  entry.onchange = () => {
+    const [wasOpen, isOpen] = [was === "open", entry.value === "open"];
+    render(effect, wasOpen !== isOpen && (isOpen ? UNFOLDS : APPROVES));
+  };
   const save = async () => {
     // Somebody else may have changed the other rules since.
     const rules = {
@@ -44,15 +54,18 @@ export function showRules(account: Account, room: Room): void {
       max_mentions: mentions.valueAsNumber === max_mentions ? undefined : mentions.valueAsNumber,
     };
     if (Object.values(rules).some((it) => it !== undefined))
-      await account.call("set_rules", { room: room.id, ...rules });
+      showWarning(await account.call("set_rules", { room: room.id, ...rules }));
     dialog.close();
   };
   const showWaiting = () => {
     dialog.close();
     showCrowd(account, room, { waiting: true });
   };
-  const stopWave = () =>
-    account.call("set_rules", { room: room.id, entry: "approval", recent: "1h" }).then(showWaiting);
+  const stopWave = async () => {
+    const done = await account.call("set_rules", { room: room.id, entry: "approval", recent: "1h" });
+    showWaiting();
+    showWarning(done);
+  };
   dialog.show(
     was === "open"
       ? dialog.form("Stop a spam wave", stopWave, h("p", "muted", WAVE))
@@ -61,6 +74,7 @@ export function showRules(account: Account, room: Room): void {
       "Save",
       save,
       field("Who may come in", entry),
+      effect,
       field("Slow mode", slow),
       field("Most mentions in a message, or 0 for no limit", mentions),
     ),

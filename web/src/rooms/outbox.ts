@@ -25,7 +25,8 @@ export class Outbox extends Sender {
     isEchoFresh?: boolean;
     deleted: Set<string>;
   };
-  private last: Promise<unknown> = Promise.resolve();
+  /** Settles once none of those so far is being tried. */
+  last: Promise<unknown> = Promise.resolve();
   private typedAt = -Infinity;
 
   constructor(
@@ -65,7 +66,8 @@ export class Outbox extends Sender {
   }
 
   protected store(outgoing: Outgoing): Promise<void> {
-    const done = this.last.then(() => this.insist(outgoing));
+    const files = this.account.uploads.heldUpIn(this.room);
+    const done = Promise.all([this.last, files]).then(() => this.insist(outgoing));
     this.last = done.catch(() => undefined);
     return done;
   }

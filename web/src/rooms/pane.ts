@@ -1,5 +1,6 @@
 // The open room: its header, its scrolling messages and its composer.
 
+import { GENERAL } from "../client/community.ts";
 import { hasCode } from "../client/error.ts";
 import type { Room } from "../client/rooms.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
@@ -100,11 +101,14 @@ export class RoomPane {
       h("bdi", "about muted", about),
     ];
     const name = account.channel?.name;
-    if (!name) return [emblem(room), heading(titleOf(room), room.description)];
-    const about = [titleOf(room), room.description].filter(Boolean).join(" · ");
-    if (!thread) return [icon("hash"), heading(name, about)];
-    const back = () => account.open(room.id, { channel });
-    return [tool("back", `Back to #${name}`, back), heading("Thread", `#${name} · ${about}`)];
+    const about = [name && titleOf(room), room.description].filter(Boolean).join(" · ");
+    if (!thread) return [name ? icon("hash") : emblem(room), heading(name ?? titleOf(room), about)];
+    const back = () => account.open(room.id, { channel: channel ?? GENERAL });
+    const parent = name ? `#${name}` : titleOf(room);
+    return [
+      tool("back", `Back to ${parent}`, back),
+      heading("Thread", [parent, about].filter(Boolean).join(" · ")),
+    ];
   }
 
   private tools(room: Room): Child {
@@ -155,10 +159,16 @@ export class RoomPane {
     const wanted =
       account.wanted && list.querySelector(`[data-key="${CSS.escape(account.wanted)}"]`);
     const [anchor, before = 0] = anchors.find(([row]) => row.isConnected) ?? [];
-    if (wanted) scroller.scrollTop += topOf(wanted) - topOf(scroller) - scroller.clientHeight / 4;
+    const eyeLevel = topOf(scroller) + scroller.clientHeight / 4;
+    if (wanted) scroller.scrollTop += topOf(wanted) - eyeLevel;
     else if (timeline.isAtEnd) scroller.scrollTop = scroller.scrollHeight;
     else if (anchor) scroller.scrollTop += topOf(anchor) - before;
     this.top = scroller.scrollTop;
+    if (!timeline.isAtEnd) {
+      const rows = [...list.querySelectorAll(".message:not(.sending, .refused)")];
+      const row = rows.find((it) => topOf(it) >= eyeLevel - 1) ?? rows.at(-1);
+      timeline.readerAt = row?.getAttribute("data-key") ?? timeline.start.around;
+    }
     if (wanted || (account.wanted && isSettled)) {
       account.wanted = undefined;
       timeline.isAtEnd = this.isAtEnd(timeline);

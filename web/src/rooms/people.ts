@@ -2,9 +2,8 @@
 
 import { avatar } from "../chat/rows.ts";
 import type { Person, Role, Room } from "../client/rooms.ts";
-import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog.ts";
+import { check, checkbox, copyable, Dialog, field, select, showWarning } from "../page/dialog.ts";
 import { button, h, render } from "../page/dom.ts";
-import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { idIfAlike, noteNames } from "./names.ts";
 import { signUps } from "./profile.ts";
@@ -91,7 +90,7 @@ function offerActions(
     dialog.button(label, closing(action));
   const [ban, purge, undo] = [checkbox(), checkbox(), checkbox()];
   const remove = () =>
-    call("remove", { ...target, ban: ban.checked, purge: purge.checked, undo: undo.checked });
+    call("remove", { ...target, ban: ban.checked, purge: purge.checked, undo: undo.checked }).then(showWarning);
   const purgeAll = async () => confirm("Delete all their messages here?") && call("purge", target);
   const roles = room.role === "owner" && role !== null ? ROLES.filter((it) => it !== role) : [];
   const duration = select(TIMEOUTS);
@@ -152,11 +151,11 @@ export function showInvite({ call, me }: Account, { id: room, kind }: Room): voi
     const { link } = await call("link", { room });
     const hint = "People on other nodes paste it into “Add a room” there.";
     result.replaceChildren(
-      copyable("Link", `${HOME.href}#join=${link}`),
+      copyable("Link", `${account.home}#join=${link}`),
       h("small", "muted", hint),
     );
   };
-  const withSignUp = async () => signUps(dialog, call, (await call("link", { room })).link);
+  const withSignUp = async () => signUps(dialog, account, (await call("link", { room })).link);
   const close = async () => {
     await call("close_links", { room, undo: undo.checked });
     render(result, "The links are closed.");

@@ -3,7 +3,6 @@
 import type { Device, Me } from "../client/rooms.ts";
 import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog.ts";
 import { h, type Child } from "../page/dom.ts";
-import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
 import { notifications } from "./notifications.ts";
 import { accountId } from "./names.ts";
@@ -37,7 +36,7 @@ export function showProfile(account: Account, me: Me): void {
       "actions",
       dialog.button("Notifications", () => notifications(dialog, account)),
       me.is_admin
-        ? dialog.button("Sign-up links", () => signUps(dialog, account.call))
+        ? dialog.button("Sign-up links", () => signUps(dialog, account))
         : dialog.button("Devices", () => devices(dialog, account, me)),
       dialog.button("Move to another node", () => move(dialog, account)),
     ),
@@ -63,7 +62,10 @@ async function devices(dialog: Dialog, account: Account, me: Me, news?: Child): 
       dialog,
       account,
       me,
-      copyable("Open this on the device", `${HOME.href}#token=${token}`),
+      [
+        copyable("Open this on the device", `${account.home}#token=${token}&remember`),
+        copyable("Its token, which cannot be shown again", token),
+      ],
     );
   };
   const row = ({ name, read_only, rooms, expires_at }: Device) => {
@@ -124,7 +126,8 @@ function move(dialog: Dialog, { call }: Account): void {
   );
 }
 
-export function signUps(dialog: Dialog, call: Account["call"], roomLink?: string): void {
+export function signUps(dialog: Dialog, account: Account, roomLink?: string): void {
+  const { call } = account;
   const join = h("input", { autocapitalize: "none", value: roomLink });
   const [uses, life] = [
     h("input", { type: "number", min: 1, value: 1, required: true }),
@@ -136,7 +139,7 @@ export function signUps(dialog: Dialog, call: Account["call"], roomLink?: string
       expires_in: life.value,
       join: join.value.trim() || undefined,
     });
-    dialog.show(copyable("Sign-up link", HOME.href + link));
+    dialog.show(copyable("Sign-up link", account.home + link));
   };
   dialog.show(
     dialog.form(

@@ -4,11 +4,19 @@
 import { isTemporary } from "../client/error.ts";
 import type { RoomMessage, Unread } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
-import type { Place } from "./place.ts";
+import { keyOf, type Place } from "./place.ts";
 import type { Timeline } from "./timeline.ts";
 
 /** A read mark moves at most this often. */
 const MARK_MS = 1000;
+/** Those of so many places can be repeated. */
+const MARKS_KEPT = 20;
+
+/** A sibling hears of marks late, and not at all from a node that has died. No mark moves back. */
+export async function repeatMarks({ call, saved }: Account): Promise<void> {
+  const all = Promise.allSettled(saved.marks.map((it) => call("mark_read", it)));
+  await Promise.race([all, new Promise((done) => setTimeout(done, MARK_MS))]);
+}
 
 export class Reading {
   /** Whether the reader has asked to skip all up to the newest message. */
@@ -44,11 +52,13 @@ export class Reading {
   private async mark({ room, channel }: Place): Promise<void> {
     if (this.isMarking) return;
     this.isMarking = true;
+    const { call, saved } = this.account;
     for (let marked: RoomMessage | undefined; this.readTo && this.readTo !== marked;) {
       const { readTo } = this;
-      const problem = await this.account
-        .call("mark_read", { room, channel, message: readTo.id })
-        .catch((error: unknown) => error);
+      const mark = { room, channel, message: readTo.id };
+      const others = saved.marks.filter((it) => keyOf(it) !== keyOf(mark));
+      saved.marks = [mark, ...others].slice(0, MARKS_KEPT);
+      const problem = await call("mark_read", mark).catch((error: unknown) => error);
       if (!isTemporary(problem)) marked = readTo;
       await new Promise((done) => setTimeout(done, MARK_MS));
     }

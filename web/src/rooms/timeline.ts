@@ -26,6 +26,8 @@ export class Timeline {
   isWhole = false;
   /** Whether the reader is at the newest message. */
   isAtEnd: boolean;
+  /** If not, the message that they are at. */
+  readerAt?: string;
   /** What has come while a page is under way, which may be older than that. */
   private readonly meanwhile = new Set<Updates[]>();
   private readonly pages = new Set<Promise<RoomPage>>();

@@ -16,6 +16,8 @@ interface Upload extends Place {
   problem?: unknown;
   /** Once its pieces are stored. A try that failed may have worked, so a retry must repeat this. */
   finish?: () => Promise<unknown>;
+  /** Settles once it has been sent, or has failed. */
+  end?: Promise<void>;
 }
 
 export class Uploads {
@@ -41,8 +43,17 @@ export class Uploads {
 
   private enqueue(upload: Upload): void {
     upload.problem = undefined;
-    this.last = this.last.then(() => this.send(upload));
+    const earlierTexts = this.account.outbox(upload.room).last;
+    upload.end = this.last = this.last.then(() => this.send(upload, earlierTexts));
     this.account.changed();
+  }
+
+  /** A text may pass the files that are seen to be on their way. It waits for the others, as in an outage. */
+  heldUpIn(room: string): Promise<unknown> {
+    const { problem } = this.account;
+    const held = [...this.all].filter((it) => it.room === room && (problem ?? it.done === 0));
+    const cancel = ({ stop }: Upload) => new Promise((done) => (stop.signal.onabort = done));
+    return Promise.all(held.map((it) => Promise.race([it.end, cancel(it)])));
   }
 
   rows(room: string): Element[] {
@@ -72,7 +83,7 @@ export class Uploads {
     );
   }
 
-  private async send(upload: Upload): Promise<void> {
+  private async send(upload: Upload, earlierTexts: Promise<unknown>): Promise<void> {
     const { room, channel, thread, file, replyTo, stop } = upload;
     const onProgress = (bytes: number) => {
       upload.done = bytes;
@@ -89,6 +100,7 @@ export class Uploads {
         onProgress,
         signal: stop.signal,
       });
+      await earlierTexts;
       await upload.finish();
       this.all.delete(upload);
     } catch (error) {

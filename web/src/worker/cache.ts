@@ -11,6 +11,7 @@ const ONE_LOAD_MS = 5000;
 
 let failedAt = -Infinity;
 
+const ignore = () => undefined;
 const open = () => caches.open(`ledgerpost ${self.registration.scope}`);
 const withoutFragment = (url: string) => url.replace(/#.*/s, "");
 
@@ -21,17 +22,18 @@ export const keepAll = async () => (await open()).addAll(FILES);
 
 /** The node's answer if it comes in time, since the page's policy names the siblings. */
 export async function serve(event: FetchEvent): Promise<Response> {
-  const [cache, url] = [await open(), withoutFragment(event.request.url)];
+  const [cache, url] = [await open().catch(ignore), withoutFragment(event.request.url)];
   const fresh = fetch(event.request).then(async (response) => {
-    if (response.ok) await cache.put(url, response.clone());
+    // With no room for it, an earlier copy must go too, since it may not fit the page's other files.
+    if (response.ok) await cache?.put(url, response.clone()).catch(() => cache.delete(url).catch(ignore));
     return response;
   });
-  event.waitUntil(fresh.catch(() => undefined));
-  const kept = await cache.match(url);
+  event.waitUntil(fresh.catch(ignore));
+  const kept = await cache?.match(url).catch(ignore);
   if (!kept) return fresh;
   if (performance.now() - failedAt < ONE_LOAD_MS) return kept;
   const late = new Promise<undefined>((resolve) => setTimeout(resolve, PATIENCE_MS));
-  const answer = await Promise.race([fresh, late]).catch(() => undefined);
+  const answer = await Promise.race([fresh, late]).catch(ignore);
   if (answer && answer.status < 500) return answer;
   failedAt = performance.now();
   return kept;

@@ -96,7 +96,7 @@ fn versions(status: &Status) -> Option<String> {
     Some(all["own"].as_str()?.to_owned() + &peers.chain(able).collect::<String>())
 }
 
-/// All the bytes of this month, given and taken. A node of 0.4.0 does not say.
+/// All the bytes of this month, sent and received. A node of 0.4.0 does not say.
 fn bill(status: &Status) -> Option<[(&'static str, String); 2]> {
     let bill = status.other.get("bill")?;
     let line = |way: &str| {
@@ -112,7 +112,7 @@ fn bill(status: &Status) -> Option<[(&'static str, String); 2]> {
         let (all, month) = (nodes + users, bill["month"].as_str()?);
         Some(format!("{all:.3} GB in {month} (nodes {nodes:.3}, users {users:.3}); {projected}"))
     };
-    Some([("given", line("given_to")?), ("taken", line("taken_from")?)])
+    Some([("sent", line("given_to")?), ("received", line("taken_from")?)])
 }
 
 /// The health check makes an idle node find out whether it is cut off.

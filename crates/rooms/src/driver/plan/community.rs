@@ -51,6 +51,12 @@ impl<'a, E> Draft<'a, E> {
         }
         match *order {
             Order::AddChannel { ref name, announcements } => {
+                // A retry finds the channel as it asks for it, and changes nothing.
+                let mut namesakes = self.community().channels().filter(|it| it.name == *name);
+                if namesakes.any(|it| it.announcements != announcements || it.closed) {
+                    return Err(Error::ChannelExists);
+                }
+                drop(namesakes);
                 let id = self.add_channel(name)?;
                 announcements.then(|| self.set(Value::Announcements(id, true)));
                 return Ok(Done::Channel(id));
