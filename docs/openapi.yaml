@@ -1416,7 +1416,7 @@ paths:
                 properties:
                   user: { type: string }
                   token: { type: string }
-                  warning: { type: string, description: "The network has yet to store the token. A numbered try gets a 503 instead." }
+                  warning: { type: string, description: "Why the join has not succeeded. Or that the network has yet to store the token, for which a numbered try gets a 503 instead." }
                   room: { oneOf: [{ $ref: "#/components/schemas/MessageId" }, { type: "null" }], description: "With join. Null if that has failed, or is still under way." }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1692,7 +1692,7 @@ paths:
   /v1/siblings:
     get:
       operationId: siblings
-      summary: List the nodes at which this token works. One that has siblings refuses while it hears no neighbour.
+      summary: List the nodes at which this token works. One that has siblings refuses while it is not ready, cannot write, or hears no neighbour.
       responses:
         "200":
           description: With this node. The list is empty if it has no siblings, and for the admin token, which has the node read what siblings have changed.

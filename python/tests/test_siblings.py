@@ -23,14 +23,16 @@ def texts(updates: Iterator[Updates]) -> Iterator[str | None]:
 
 
 class LosesAnswers:
-    """Stands for the first node, which takes one request and is then gone."""
+    """Stands for the first node, which takes one write and is then gone."""
 
     is_gone = False
 
     def __call__(self, request: Request) -> Answer:
         if not self.is_gone:
             answer = request.forward(first)
-            self.is_gone = answer is not None and answer[0] == 200
+            if request.path.endswith("/siblings"):
+                return answer
+            self.is_gone = answer is not None and answer[0] < 300
         return None
 
 

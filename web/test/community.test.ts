@@ -13,6 +13,7 @@ import {
   connect,
   dialog,
   input,
+  me,
   press,
   roomMenu,
   say,
@@ -248,4 +249,77 @@ test("a webhook's name stands beside its maker's, until it is revoked", async (t
   assert.deepEqual(names, ["Ada", "via CI", "Ada", "via Bob"]);
   await press(ada.page, "Revoke");
   await eventually(async () => assert(!(await post({ text: "late" })).ok));
+});
+
+test("channels are made as they are named, and adding one changes no other", async (t) => {
+  const { page, api } = await person(t, relay, "Ada");
+  await choose(page, "Add a room");
+  await input(page, "Name").fill("Garden");
+  await dialog(page).getByLabel("Kind").selectOption("community");
+  await input(page, "Channels besides #general").fill("help, off topic");
+  await press(page, "Create");
+  await counts(page, ["general", "help", "off-topic"]);
+
+  // Its key is lost with the dialog, so that asks first.
+  const key = await input(page, "Founder key").inputValue();
+  for (const leave of [() => page.keyboard.press("Escape"), () => press(page, "Close")]) {
+    const asked = page.waitForEvent("dialog").then((question) => question.dismiss());
+    await Promise.all([leave(), asked]);
+    assert.equal(await input(page, "Founder key").inputValue(), key);
+  }
+  await press(page, "I have saved it");
+
+  await roomMenu(page, "Channels");
+  await input(page, "Its name").fill("Help");
+  await input(page, "Only moderators write").check();
+  await press(page, "Add a channel");
+  await dialog(page).getByText("Another channel has that name").waitFor();
+  const room = (await me(api)).rooms[0]!.id;
+  const again = api.call("add_channel", { room, name: "help", announcements: true });
+  await assert.rejects(again, { code: "invalid" });
+  assert(!(await me(api)).rooms[0]?.community?.channels.some((it) => it.announcements));
+});
+
+test("a reply to a thread's message is in that thread, though it began in the channel", async (t) => {
+  const { ada, bob, room } = await community(t);
+  const root = await ada.api.call("send", { room, text: "question" });
+  const answer = await ada.api.call("send", { room, text: "first answer", thread: root.id });
+  await act(bob.page, "first answer", "Reply");
+  await bob.page.getByText("Replying to").waitFor();
+  await say(bob.page, "thanks");
+  await eventually(async () => {
+    const last = (await ada.api.call("messages", { room })).messages.at(-1);
+    assert.deepEqual(
+      [last?.text, last?.thread?.id, last?.reply_to?.id],
+      ["thanks", root.id, answer.id],
+    );
+  });
+});
+
+test("the notice of a timeout ends with it", async (t) => {
+  const { ada, bob, room } = await community(t);
+  await bob.page.clock.install();
+  await ada.api.call("time_out", { room, who: bob.id, duration: "1h" });
+  const notice = bob.page.getByText("You are timed out until");
+  await notice.waitFor();
+  await bob.page.clock.fastForward("01:01:00");
+  await notice.waitFor({ state: "detached" });
+});
+
+test("a change of the entry says first whom it approves, or what it shows", async (t) => {
+  const { ada } = await community(t);
+  for (const [entry, effect] of [
+    ["approval", "approved, flooders too"],
+    ["open", "hidden messages are shown"],
+  ] as const) {
+    await eventually(async () => {
+      await ada.page.getByRole("button", { name: "Moderate" }).click();
+      await dialog(ada.page).getByLabel("Who may come in").selectOption(entry);
+      const said = await dialog(ada.page).getByRole("status").textContent();
+      await press(ada.page, said ? "Save" : "Close");
+      await ada.page.getByRole("dialog", { name: "Moderate" }).waitFor({ state: "detached" });
+      if (await dialog(ada.page).isVisible()) await press(ada.page, "Close");
+      assert(said?.includes(effect), said ?? "");
+    });
+  }
 });

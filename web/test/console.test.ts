@@ -118,6 +118,13 @@ test("a node that its neighbours refuse says so", async (t) => {
   const { standing } = await new Admin(freeloader).status();
   await page.getByRole("status").getByText(standing.remedy).waitFor();
   await page.getByText("Cuts us off").first().waitFor();
+  // The stores that refuse it say for which causes.
+  await (
+    await visit(t, link)
+  )
+    .getByText(/^… as \w/)
+    .first()
+    .waitFor();
 });
 
 test("the console says when its node is down, and recovers", async (t) => {

@@ -7,9 +7,10 @@ import { test } from "node:test";
 import { fetchFile, sendFile } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { assertFitsWidth, PHONE } from "./browser.ts";
+import { eventually } from "./cluster.ts";
 import { choose, dialog, press, say, shows, startNetwork } from "./rooms-page.ts";
 
-const { pair } = await startNetwork();
+const { cluster, relay, pair } = await startNetwork();
 
 async function attach(page: Page, name: string, buffer: Buffer) {
   const chooser = page.waitForEvent("filechooser");
@@ -85,4 +86,18 @@ test("a file whose answer was lost comes once, though it is retried", async (t) 
   await ada.page.getByRole("button", { name: "Retry" }).click();
   await ada.page.locator(".upload").waitFor({ state: "detached" });
   assert.equal((await ada.api.call("messages", { room })).messages.length, 1);
+});
+
+test("texts and files that are sent in an outage keep their order", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  await cluster.crash(relay, async () => {
+    await ada.page.getByText("This room may be out of date").waitFor();
+    await say(ada.page, "before");
+    await attach(ada.page, "plan.bin", randomBytes(300_000));
+    await say(ada.page, "after");
+  });
+  const stored = async () => (await bob.api.call("messages", { room })).messages;
+  await eventually(async () => assert.equal((await stored()).length, 3));
+  const order = (await stored()).map(({ file, text }) => file?.name ?? text);
+  assert.deepEqual(order, ["before", "plan.bin", "after"]);
 });

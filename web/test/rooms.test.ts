@@ -136,9 +136,27 @@ test("a second device has the user's rooms until it is revoked", async (t) => {
   await choose(kiosk, "Garden");
   await shows(kiosk, ["from the laptop"]);
   assert.equal(await composer(kiosk).isVisible(), false);
+  const tab = await kiosk.context().newPage();
+  await tab.goto(relay.url);
+  await shows(tab, ["from the laptop"]);
   await press(ada.page, "Revoke");
-  await kiosk.getByRole("alert").getByText("revoked").waitFor();
-  assert.doesNotMatch(await kiosk.content(), /from the laptop|Garden/);
+  for (const page of [kiosk, tab]) {
+    await page.getByRole("alert").getByText("revoked").waitFor();
+    assert.doesNotMatch(await page.content(), /from the laptop|Garden/);
+  }
+});
+
+test("a thread opens and closes in a room that is no community", async (t) => {
+  const { ada, bob, room } = await pair(t, "private");
+  const root = await ada.api.call("send", { room, text: "question" });
+  await ada.api.call("send", { room, text: "other" });
+  await ada.api.call("send", { room, text: "answer", thread: root.id });
+  await bob.page.getByRole("button", { name: "1 reply" }).click();
+  await shows(bob.page, ["question", "answer"]);
+  await say(bob.page, "thanks");
+  await ada.page.getByRole("button", { name: "2 replies" }).waitFor();
+  await bob.page.getByRole("button", { name: "Back to Garden" }).click();
+  await shows(bob.page, ["question", "other", "answer", "thanks"]);
 });
 
 test("an exported account has its rooms on another node", async (t) => {

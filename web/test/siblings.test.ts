@@ -8,9 +8,9 @@ import type { Rooms } from "ledgerpost-web";
 import { insist } from "../src/client/files.ts";
 import { browser, visit } from "./browser.ts";
 import { composer, linkFor, reaches } from "./chat-page.ts";
-import { BINARY, eventually, type Node } from "./cluster.ts";
+import { BINARY, eventually, numbered, type Node } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
-import { choose, connect, say, shows, startNetwork } from "./rooms-page.ts";
+import { choose, connect, input, me, press, say, shows, startNetwork } from "./rooms-page.ts";
 
 const { cluster, store, relay: first } = await startNetwork("--nodes=5");
 const second = cluster.fifth ?? assert.fail("there is no fifth node");
@@ -112,6 +112,67 @@ test("a reset link gives the same account, and the device is remembered", async 
   await tab.goto(second.url);
   await composer(tab).waitFor();
   await eventually(() => assert.rejects(cluster.connect(user), { code: "unauthorized" }));
+});
+
+test("while the first is down, tokens and links get true answers, and new links name the second", async (t) => {
+  const { name, user } = await userWithRoom(t);
+  const page = await visit(t, linkFor(user), {}, [second.url]);
+  await choose(page, "Garden");
+  await eventually(async () => assert(await page.evaluate(() => caches.match("assets/chat.js"))));
+  await cluster.crash(first, async () => {
+    await say(page, "meanwhile");
+    await shows(page, ["meanwhile"]);
+    await page.getByRole("button", { name: "Actions" }).click();
+    await press(page, "Link");
+    assert((await input(page, "Link").inputValue()).startsWith(`${second.url}/#message=`));
+
+    const reset = ["user", "reset", name, "--json", "--config", second.config];
+    const { code } = JSON.parse(execFileSync(BINARY, reset).toString()) as { code: string };
+    await page.getByRole("alert").getByText("revoked").waitFor();
+    await page.goto("about:blank");
+    await page.goto(`${first.url}/#token=mistyped`);
+    await page.getByRole("alert").getByText("unknown or revoked").waitFor();
+    await page.goto("about:blank");
+    await page.goto(`${first.url}/#reset=${code}`);
+    await page.getByRole("button", { name: "Get a new token" }).click();
+    await page.getByRole("button", { name: "Continue" }).click();
+    await choose(page, "Garden");
+    await shows(page, ["meanwhile"]);
+  });
+});
+
+test("a failover keeps what has been read, and the reader's place", async (t) => {
+  const { user, rooms, room } = await userWithRoom(t);
+  const writer = await connect(t, await cluster.addUser(store, { name: "writer" }));
+  await writer.call("join", await rooms.call("link", { room }));
+  for (const text of numbered(90)) await send(writer, room, text);
+  const there = await connect(t, { ...user, url: second.url });
+  const unread = async (api: Rooms) => (await me(api)).rooms[0]?.unread;
+  for (const api of [rooms, there])
+    await eventually(async () => assert.equal(await unread(api), 90));
+  const page = await visit(t, linkFor(user), {}, [second.url]);
+  await choose(page, "Garden");
+  const row = (text: string) => page.locator("main").getByText(text, { exact: true });
+  await row("message 0").waitFor();
+  await page.keyboard.press("Escape");
+  await row("message 89").waitFor();
+  await eventually(async () => assert.equal(await unread(rooms), 0));
+  const isInView = () =>
+    row("message 60").evaluate((it) => {
+      const [{ top }, view] = [it, it.closest(".scroller")!].map((it) =>
+        it.getBoundingClientRect(),
+      ) as [DOMRect, DOMRect];
+      return top >= view.top && top < view.bottom;
+    });
+  await row("message 60").evaluate((it) => it.scrollIntoView({ block: "center" }));
+  await page.getByRole("button", { name: "Newest" }).waitFor();
+  await row("message 60").evaluate((it) => it.classList.add("from-the-first"));
+  await cluster.crash(first, async () => {
+    await page.locator(".from-the-first").waitFor({ state: "detached" });
+    await eventually(async () => assert(await isInView()));
+    await eventually(async () => assert.equal(await unread(there), 0));
+    assert(await isInView());
+  });
 });
 
 test("a tab that is older than a sibling goes on through that", async (t) => {

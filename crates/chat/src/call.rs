@@ -598,6 +598,18 @@ impl Call {
         }
     }
 
+    /// Whether it is done by publishing in a room, which no reserve pays for.
+    pub(super) fn publishes(&self) -> bool {
+        use Call::*;
+        match self {
+            Create { .. } | CreateCommunity { .. } | Direct { .. } => true,
+            Join { .. } | Accept { .. } => true,
+            Leave { .. } | Typing { .. } | MarkRead { .. } | Notify { .. } => false,
+            Link { .. } | AddHook { .. } | Locate { .. } | Refresh { .. } => false,
+            _ => self.room().is_some() && !self.only_reads(),
+        }
+    }
+
     pub fn only_reads(&self) -> bool {
         use Call::*;
         matches!(
@@ -620,6 +632,7 @@ impl Call {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
             LiveUpdates { .. } | NoteAttempt(_) | BackUp {} | Reports { .. } => true,
+            NamesOf(_) => false,
             AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
             Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.

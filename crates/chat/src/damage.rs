@@ -55,31 +55,30 @@ impl Faults {
     }
 
     pub fn warning(&self) -> Option<String> {
+        self.outage().or_else(|| self.damage())
+    }
+
+    /// Why no room is served.
+    pub fn outage(&self) -> Option<String> {
         let Some(failure) = &self.failure else {
-            if let Some(stall) = self.busy_since.map(|it| it.elapsed()).filter(|it| *it > STALL) {
-                let seconds = stall.as_secs();
-                return Some(format!("rooms have stood still for {seconds} s; check disk and CPU"));
-            }
-            let Some((file, _)) = self.rows.first() else {
-                if self.lacks_copy {
-                    return Some(format!(
-                        "{} is not up to date; the log says why",
-                        record_copy::FILE
-                    ));
-                }
-                let warning = || {
-                    format!(
-                        "{} was damaged, and has been made anew; check the disk",
-                        timeline::FILE
-                    )
-                };
-                return self.has_just_renewed().then(warning);
-            };
-            return Some(format!("{file} has a damaged row; the log says what to do"));
+            let stall = self.busy_since.map(|it| it.elapsed()).filter(|it| *it > STALL)?.as_secs();
+            return Some(format!("rooms have stood still for {stall} s; check disk and CPU"));
         };
         let file = [registry::FILE, timeline::FILE].into_iter().find(|it| failure.contains(it));
         let cause = file.map(|it| format!(", since {it} cannot be used")).unwrap_or_default();
         Some(format!("rooms are out of service{cause}; the log says why"))
+    }
+
+    fn damage(&self) -> Option<String> {
+        if let Some((file, _)) = self.rows.first() {
+            return Some(format!("{file} has a damaged row; the log says what to do"));
+        }
+        if self.lacks_copy {
+            return Some(format!("{} is not up to date; the log says why", record_copy::FILE));
+        }
+        self.has_just_renewed().then(|| {
+            format!("{} was damaged, and has been made anew; check the disk", timeline::FILE)
+        })
     }
 }
 

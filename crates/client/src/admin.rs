@@ -191,6 +191,15 @@ impl Endpoint {
         self.get("/v1/status").await
     }
 
+    /// The last two months of the bill, by date.
+    pub async fn bill_days(&self) -> Result<Map<String, Value>, Error> {
+        #[derive(Deserialize)]
+        struct Activity {
+            days: Map<String, Value>,
+        }
+        Ok(self.get::<Activity>("/v1/activity").await?.days)
+    }
+
     pub async fn peers(&self) -> Result<Vec<Peer>, Error> {
         #[derive(Deserialize)]
         struct List {

@@ -58,17 +58,23 @@ impl Endpoint {
             call["key"] = fastrand::u128(..).to_string().into();
         }
         let is_harmless = HARMLESS.contains(&name(&call));
-        let is_portable = is_harmless || call["key"].is_string() || name(&call) == "mark_read";
+        // A try that was given up may arrive late, and a mark with no message would then cover newer ones.
+        let is_fixed_mark = name(&call) == "mark_read" && call["message"].is_string();
+        let is_portable = is_harmless || call["key"].is_string() || is_fixed_mark;
         let began = Instant::now();
         let (mut backoff, mut is_in_doubt) = (Backoff::default(), false);
         let answer = loop {
+            if !is_portable {
+                self.route.check().await;
+            }
             let error = match self.try_chat(&self.route.current(), Request::builder(), &call).await
             {
                 Ok(answer) => break answer,
                 Err(error) => error,
             };
             is_in_doubt |= error.may_have_stored() && !is_harmless;
-            let may_repeat = may_pass_soon(&error) && (is_portable || !is_in_doubt);
+            let may_repeat =
+                may_pass_within(&error, place::PATIENCE) && (is_portable || !is_in_doubt);
             if !may_repeat || !self.route.has_siblings() || began.elapsed() >= place::PATIENCE {
                 let is_told = !is_in_doubt || error.may_have_stored();
                 return Err(if is_told { error } else { error.unconfirmed() });
@@ -82,11 +88,11 @@ impl Endpoint {
     /// Returns the new `user` and their `token`. The `code` may be a whole link, and if that leads to a room, they
     /// join it. A try that may have spent the link is retried.
     pub async fn sign_up(&self, code: &str, name: &str) -> Result<Value, Error> {
-        let code = code.rsplit_once("signup=").map_or(code, |it| it.1);
-        let call = &match code.split_once("&join=") {
-            Some((code, join)) => {
-                json!({ "type": "sign_up", "code": code, "name": name, "join": join })
-            }
+        let fields = code.rsplit('#').next().unwrap_or(code).split('&');
+        let field = |name| fields.clone().find_map(|it| it.strip_prefix(name));
+        let code = field("signup=").or(field("reset=")).or(fields.clone().next()).unwrap_or(code);
+        let call = &match field("join=") {
+            Some(join) => json!({ "type": "sign_up", "code": code, "name": name, "join": join }),
             None => json!({ "type": "sign_up", "code": code, "name": name }),
         };
         // It gets all tries the same token, so it is a secret. This hasher has its key from the system.
@@ -247,7 +253,9 @@ impl Endpoint {
                 Err(error) => error,
                 answer => return answer.inspect(|_| _ = answered.fetch_add(1, Relaxed)),
             };
-            if !may_pass_soon(&error) || start.elapsed() >= PATIENCE {
+            if !may_pass_within(&error, PATIENCE.saturating_sub(start.elapsed()))
+                || start.elapsed() >= PATIENCE
+            {
                 return Err(if is_in_doubt && !error.may_have_stored() {
                     error.unconfirmed()
                 } else {
@@ -260,9 +268,10 @@ impl Endpoint {
     }
 }
 
-/// A quota does not.
-fn may_pass_soon(error: &Error) -> bool {
-    error.is_temporary() && !matches!(error, Error::Refused(it) if it.code == Code::OverQuota)
+/// A quota does not, nor what the node says will last longer.
+fn may_pass_within(error: &Error, time: Duration) -> bool {
+    let lasts = |it: &crate::Refusal| it.code == Code::OverQuota || it.retry_after() > Some(time);
+    error.is_temporary() && !matches!(error, Error::Refused(it) if lasts(it))
 }
 
 /// Makes the `calls` for a file's pieces, as many at once as the line carries quickly.

@@ -63,6 +63,7 @@ pub(crate) async fn open_with_cursors(
 
 async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, Hello), Error> {
     let mut has_moved = false;
+    endpoint.route.check().await;
     loop {
         let place = endpoint.route.current();
         match endpoint.route.watch(&place, open_on(endpoint, &place, path)).await {

@@ -83,9 +83,12 @@ impl Endpoint {
     ) -> Result<Bytes, Error> {
         let request = place.request(head, path, body)?;
         let stream = self.route.watch(place, in_time(place.dial())).await?;
-        let (headers, body) = (self.route.watch(place, Place::exchange(stream, request)).await)
-            .map_err(|error| if let Error::Refused(_) = error { error } else { lost(error) })?;
-        self.route.learn(place, &headers);
-        Ok(body)
+        let exchange = async {
+            let (headers, answer) = Place::exchange(stream, request).await?;
+            self.route.hear(place, &headers, &answer);
+            answer
+        };
+        (self.route.watch(place, exchange).await)
+            .map_err(|error| if let Error::Refused(_) = error { error } else { lost(error) })
     }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::time::Duration;
 
-use hyper::header::WWW_AUTHENTICATE;
+use hyper::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 
@@ -145,7 +145,10 @@ impl Error {
     /// short, as that of a refused WebSocket may be.
     pub(crate) fn from_response(status: StatusCode, headers: &HeaderMap, body: &[u8]) -> Self {
         let wants_token = headers.get(WWW_AUTHENTICATE).is_some_and(|it| it == "Bearer");
-        serde_json::from_slice(body).map(Self::Refused).unwrap_or_else(|_| match status.as_u16() {
+        let seconds = headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let retry_after = seconds.map(Duration::from_secs);
+        let refused = |it| Self::Refused(Refusal { retry_after, ..it });
+        serde_json::from_slice(body).map(refused).unwrap_or_else(|_| match status.as_u16() {
             401 if wants_token => {
                 Refusal::new(Code::Unauthorized, "the token was not accepted").into()
             }

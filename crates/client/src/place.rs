@@ -154,10 +154,11 @@ impl Place {
         Ok(request)
     }
 
+    /// Fails only if no whole answer comes. A refusal has headers too.
     pub async fn exchange(
         stream: Stream,
         request: Request<Full<Bytes>>,
-    ) -> Result<(HeaderMap, Bytes), Error> {
+    ) -> Result<(HeaderMap, Result<Bytes, Error>), Error> {
         let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream))
             .await
             .map_err(Error::connection)?;
@@ -174,12 +175,11 @@ impl Place {
             .headers()
             .get(CONTENT_TYPE)
             .is_some_and(|it| it.as_bytes().starts_with(b"application/json"));
-        match response.status() {
-            status if status.is_success() && is_json || status == 204 => {
-                Ok((response.into_parts().0.headers, body.into()))
-            }
+        let answer = match response.status() {
+            status if status.is_success() && is_json || status == 204 => Ok(body.into()),
             status => Err(Error::from_response(status, response.headers(), &body)),
-        }
+        };
+        Ok((response.into_parts().0.headers, answer))
     }
 }
 

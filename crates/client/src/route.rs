@@ -1,17 +1,20 @@
-//! Which of a node's siblings is used. A client moves only to one that answers while its own does not.
+//! Which of a node's siblings is used. A client moves only to one whose [`Fitness`] is better than its own's.
 
 use std::fmt;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{Either, select, select_ok};
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
 use hyper::header::HeaderName;
 use hyper::{HeaderMap, Request};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::Failover;
-use crate::place::Place;
+use crate::place::{Place, in_time};
+use crate::wire::HEARTBEAT;
 use crate::{Code, Error, Refusal};
 
 /// Names the other nodes that serve the token's user.
@@ -69,8 +72,15 @@ impl Route {
         self.state().current.url != place.url
     }
 
-    /// Takes the siblings that a success of `place` names.
-    pub fn learn(&self, place: &Arc<Place>, headers: &HeaderMap) {
+    /// Learns from any answer of a node that knows the token.
+    pub fn hear<T>(&self, place: &Place, headers: &HeaderMap, answer: &Result<T, Error>) {
+        if matches!(Fitness::of(headers, answer), Fitness::Ailing | Fitness::Fit) {
+            self.learn(place, headers);
+        }
+    }
+
+    /// Takes the siblings that `place` names.
+    pub fn learn(&self, place: &Place, headers: &HeaderMap) {
         let named = headers.get(SIBLINGS_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("");
         let mut urls: Vec<_> = named.split_whitespace().chain([&*place.url]).collect();
         urls.retain(|url| *url != self.first.url);
@@ -92,8 +102,14 @@ impl Route {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let moved = async {
+            let mut asked = Instant::now();
             while {
                 sleep(PROBE_EVERY).await;
+                // It may have been given a sibling.
+                if !self.has_siblings() && asked.elapsed() >= HEARTBEAT {
+                    self.probe(place).await;
+                    asked = Instant::now();
+                }
                 self.review(place, PROBE_EVERY / 2).await;
                 !self.has_left(place)
             } {}
@@ -117,38 +133,72 @@ impl Route {
         outcome
     }
 
+    /// Comes before a write that no sibling could repeat, so that it is not spent on a node that has failed.
+    pub async fn check(&self) {
+        if self.has_siblings() {
+            self.review(&self.current(), PROBE_EVERY).await;
+        }
+    }
+
     /// One that ended no more than `age` before this call will do.
     async fn review(&self, own: &Place, age: Duration) {
         let asked = Instant::now();
         let mut reviewed = self.reviewed.lock().await;
-        let mut others = self.state().siblings.clone();
-        if others.is_empty() || self.has_left(own) || reviewed.is_some_and(|at| at + age >= asked) {
+        if !self.has_siblings()
+            || self.has_left(own)
+            || reviewed.is_some_and(|at| at + age >= asked)
+        {
             return;
         }
-        others.push(self.first.clone());
-        others.retain(|it| it.url != own.url);
-        let mut own = pin!(probe(own));
+        let probe = |it: Arc<Place>| async move { (self.probe(&it).await, it) };
+        let mut probes = FuturesUnordered::from_iter([probe(self.current())]);
+        let early = timeout(HEAD_START, probes.next()).await.ok().flatten();
+        let mut best = early.unwrap_or((Fitness::None, self.current()));
+        let others = [self.state().siblings.clone(), vec![self.first.clone()]].concat();
+        probes.extend(others.into_iter().filter(|it| it.url != own.url).map(probe));
         let race = async {
-            let has_failed = match timeout(HEAD_START, &mut own).await {
-                Ok(Ok(())) => return None,
-                late => late.is_ok(),
-            };
-            let other = |it: Arc<Place>| Box::pin(async move { probe(&it).await.map(|()| it) });
-            tokio::select! {
-                Ok(()) = own, if !has_failed => None,
-                Ok((other, _)) = select_ok(others.into_iter().map(other)) => Some(other),
-                else => None,
+            while best.0 < Fitness::Fit
+                && let Some(next) = probes.next().await
+            {
+                if next.0 > best.0 || next.0 == best.0 && next.1.url == own.url {
+                    best = next;
+                }
             }
         };
-        if let Ok(Some(other)) = timeout(PROBE_EVERY + 2 * HEAD_START, race).await {
-            self.state().current = other;
-        }
+        _ = timeout(PROBE_EVERY + HEAD_START, race).await;
+        self.state().current = best.1;
         *reviewed = Some(Instant::now());
+    }
+
+    async fn probe(&self, place: &Place) -> Fitness {
+        let exchange = async {
+            let request = place.request(Request::builder(), "/v1/siblings", Vec::new())?;
+            Place::exchange(in_time(place.dial()).await?, request).await
+        };
+        let Ok((headers, answer)) = exchange.await else { return Fitness::None };
+        self.hear(place, &headers, &answer);
+        Fitness::of(&headers, &answer)
     }
 }
 
-/// Succeeds if the node is fit to serve this token.
-async fn probe(place: &Place) -> Result<(), Error> {
-    let request = place.request(Request::builder(), "/v1/siblings", Vec::new())?;
-    Place::exchange(place.dial().await?, request).await.map(drop)
+/// What a node's answer says of it, the worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    /// It is silent or names no siblings, as a proxy, a wiped node and a removed one.
+    None,
+    Ailing,
+    /// It knows the siblings' tokens, and this is none of them.
+    RefusesToken,
+    Fit,
+}
+
+impl Fitness {
+    fn of<T>(headers: &HeaderMap, answer: &Result<T, Error>) -> Self {
+        match answer {
+            Ok(_) => Self::Fit,
+            _ if !headers.contains_key(SIBLINGS_HEADER) => Self::None,
+            Err(Error::Refused(it)) if it.code == Code::Unauthorized => Self::RefusesToken,
+            Err(_) => Self::Ailing,
+        }
+    }
 }

@@ -21,7 +21,7 @@ pub struct Sibling {
 }
 
 impl Endpoint {
-    /// Where else this token works. A node with siblings refuses while it hears no neighbour.
+    /// Where else this token works. A node with siblings refuses while it is unfit to serve.
     pub async fn siblings(&self) -> Result<Siblings, Error> {
         self.get("/v1/siblings").await
     }

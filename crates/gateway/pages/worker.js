@@ -1,8 +1,8 @@
-var l=["","assets/chat.js","assets/style.css","assets/icon.svg"].map(e=>self.registration.scope+e),w=1e3,g=5e3,a=-1/0,f=()=>caches.open(`ledgerpost ${self.registration.scope}`),p=e=>e.replace(/#.*/s,""),
-m=({url:e,method:t})=>t==="GET"&&l.includes(p(e)),u=async()=>(await f()).addAll(l);async function d(e){let[t,i]=[await f(),p(e.request.url)],s=fetch(e.request).then(async r=>(r.ok&&await t.put(i,r.clone()),
-r));e.waitUntil(s.catch(()=>{}));let o=await t.match(i);if(!o)return s;if(performance.now()-a<g)return o;let c=new Promise(r=>setTimeout(r,w)),n=await Promise.race([s,c]).catch(()=>{});return n&&n.status<
-500?n:(a=performance.now(),o)}self.addEventListener("install",()=>{self.skipWaiting()});self.addEventListener("message",e=>e.waitUntil(u()));self.addEventListener("fetch",e=>{m(e.request)&&e.respondWith(d(e))});self.addEventListener(
-"push",e=>{e.data&&e.waitUntil(h(e.data.json()))});self.addEventListener("notificationclick",e=>{e.notification.close(),e.waitUntil(y(String(e.notification.data)))});function h({type:e,data:t}){let[i,
-s]=[t.kind==="direct",e==="message"],o=i?"Would like to write to you":`Invites you to ${t.room_name}`,c=s&&!i?`${t.from_name} in ${t.room_name}`:t.from_name,n={body:s?t.text||t.file||"A new message":o,
-data:s?`#message=${t.room}.${t.id}`:"",icon:"assets/icon.png",tag:t.room,renotify:!0};return self.registration.showNotification(c,n)}async function y(e){let{scope:t}=self.registration,s=(await self.clients.
-matchAll({type:"window",includeUncontrolled:!0})).find(({url:o})=>o.split(/[?#]/)[0]===t);return e&&s?.postMessage(e),s?.focus()??self.clients.openWindow(t+e)}
+var f=["","assets/chat.js","assets/style.css","assets/icon.svg"].map(e=>self.registration.scope+e),g=1e3,h=5e3,l=-1/0,r=()=>{},p=()=>caches.open(`ledgerpost ${self.registration.scope}`),m=e=>e.replace(
+/#.*/s,""),u=({url:e,method:t})=>t==="GET"&&f.includes(m(e)),d=async()=>(await p()).addAll(f);async function w(e){let[t,o]=[await p().catch(r),m(e.request.url)],s=fetch(e.request).then(async c=>(c.ok&&
+await t?.put(o,c.clone()).catch(()=>t.delete(o).catch(r)),c));e.waitUntil(s.catch(r));let i=await t?.match(o).catch(r);if(!i)return s;if(performance.now()-l<h)return i;let a=new Promise(c=>setTimeout(
+c,g)),n=await Promise.race([s,a]).catch(r);return n&&n.status<500?n:(l=performance.now(),i)}self.addEventListener("install",()=>{self.skipWaiting()});self.addEventListener("message",e=>e.waitUntil(d()));self.addEventListener("fetch",e=>{u(e.request)&&e.respondWith(w(e))});self.addEventListener(
+"push",e=>{e.data&&e.waitUntil(y(e.data.json()))});self.addEventListener("notificationclick",e=>{e.notification.close(),e.waitUntil(E(String(e.notification.data)))});function y({type:e,data:t}){let[o,
+s]=[t.kind==="direct",e==="message"],i=o?"Would like to write to you":`Invites you to ${t.room_name}`,a=s&&!o?`${t.from_name} in ${t.room_name}`:t.from_name,n={body:s?t.text||t.file||"A new message":i,
+data:s?`#message=${t.room}.${t.id}`:"",icon:"assets/icon.png",tag:t.room,renotify:!0};return self.registration.showNotification(a,n)}async function E(e){let{scope:t}=self.registration,s=(await self.clients.
+matchAll({type:"window",includeUncontrolled:!0})).find(({url:i})=>i.split(/[?#]/)[0]===t);return e&&s?.postMessage(e),s?.focus()??self.clients.openWindow(t+e)}

@@ -23,7 +23,7 @@ use sessions::Service;
 pub use config::Config;
 pub use port::Port;
 pub use reload::Reloader;
-pub use sessions::Host;
+pub use sessions::{BILL_FILE, Host};
 
 /// Opens the API on threads of its own. It serves until the [`Port`] is dropped.
 pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {

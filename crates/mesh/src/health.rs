@@ -189,7 +189,7 @@ impl Health<'_> {
                 _ if self.keeper.is_some_and(|it| it.replica().is_proposing()) => {
                     "this store lists itself once it and its future fellows have copied what they need"
                 }
-                _ => "this store is not in the directory",
+                _ => "this store is not in the directory yet; it lists itself, so wait a moment",
             }
         } else {
             return None;

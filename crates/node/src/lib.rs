@@ -18,4 +18,5 @@ mod time_slice;
 
 pub use config::{Address, Config, Impairment, Rate, Size, StoreConfig};
 pub use disk::{LOG_FOLDER, NETWORK_LABEL, mark_stopped};
+pub use gateway::BILL_FILE;
 pub use launch::{Launch, Node, run};

@@ -3,13 +3,14 @@
 //! It samples totals that the links and the connections keep anyway, and saves their growth.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use base::{Instant, Now, Stamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+/// In the data folder. A backup has it beside the config.
 pub const FILE: &str = "bill.json";
 /// A crash forgets about this much.
 pub const SAVE_INTERVAL: Duration = Duration::from_secs(300);
@@ -110,6 +111,18 @@ impl Bill {
             })
         });
         Self { path, state: Mutex::new(State { days, sampled: (so_far, now) }) }
+    }
+
+    /// Takes in the days of a backup's file that this bill lacks, or has less of.
+    pub fn restore(&self, path: &Path) {
+        let saved = durable::read_if_there(path).ok().flatten();
+        let saved: Days = saved.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default();
+        let days = &mut self.state.lock().days;
+        for (date, day) in saved {
+            if days.get(&date).is_none_or(|own| own.ran_ms < day.ran_ms) {
+                days.insert(date, day);
+            }
+        }
     }
 
     /// Adds to today what the totals have gained since the last sample.

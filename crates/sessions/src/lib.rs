@@ -61,6 +61,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use users::{KEYS_FOLDER, Place, Pools, User, Users};
 
+pub use bill::FILE as BILL_FILE;
 pub use config::{Blocked, Config};
 pub use host::{Host, Traffic};
 pub use hub::Shown;
@@ -68,6 +69,7 @@ pub use mailbox::{Delivery, Item, MAX_LINES, MESSAGE_OVERHEAD, Mail, size};
 pub use publishing::Time;
 pub use reads::Read;
 pub use session::{Outcome, REQUEST_COST, Session};
+pub use siblings::unfit;
 pub use switch::{Line, Switch};
 
 use activity::{Activity, SAMPLE_INTERVAL};
@@ -107,8 +109,8 @@ pub struct Service {
     pub port_fault: std::sync::OnceLock<Box<dyn Fn() -> Option<String> + Send + Sync>>,
     keys: Keys,
     users_log: UsersLog,
-    /// The last [check](Self::check_touch), and when it ended.
-    touch: tokio::sync::Mutex<Option<(std::time::Instant, Result<(), Refusal>)>>,
+    /// The last [check](Self::check_fitness), and when it ended.
+    fitness: tokio::sync::Mutex<Option<(std::time::Instant, Result<(), Refusal>)>>,
     tries: Mutex<Tries>,
     pub stamper: Stamper,
     steps: Steps,
@@ -153,6 +155,7 @@ impl Service {
         let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE))?;
         let bill = (!is_throwaway).then(|| data.join(bill::FILE));
         let bill = Bill::open(bill, clock::now().instant, Bytes::counted(&(host.traffic)()));
+        bill.restore(&home.join(bill::FILE));
         let max_backlog = users::bytes(config.users.max_backlog);
         let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
         let switch =
@@ -161,7 +164,7 @@ impl Service {
             port_fault: Default::default(),
             id: host.identity.id(),
             users_log,
-            touch: Default::default(),
+            fitness: Default::default(),
             topics,
             users,
             blocked,

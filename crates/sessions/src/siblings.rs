@@ -29,6 +29,11 @@ impl Drop for Streams<'_> {
     }
 }
 
+/// The answer to a client's probe of a node that has this trouble.
+pub fn unfit(reason: &str) -> Refusal {
+    Refusal::new(Code::Unavailable, format!("try a sibling: {reason}"))
+}
+
 impl Service {
     /// Lets other nodes become siblings of this one, which users reach at `url`. Returns the id of the secret.
     pub async fn offer_secret(self: &Arc<Self>, url: Option<String>) -> Result<users::Id, Refusal> {
@@ -118,29 +123,36 @@ impl Service {
 
     /// The other nodes at which the token of `user` works.
     pub fn siblings_of(&self, user: &User) -> Vec<client::Sibling> {
-        let mut all = if user.is_admin { Vec::new() } else { self.users.siblings().addresses() };
+        if user.is_admin { Vec::new() } else { self.other_siblings() }
+    }
+
+    pub fn other_siblings(&self) -> Vec<client::Sibling> {
+        let mut all = self.users.siblings().addresses();
         all.retain(|it| it.node.0 != self.id.0);
         all
     }
 
-    /// Fails if a sibling might serve users better, since no neighbour answers.
+    /// Fails if a sibling might serve users better: this node is not ready, cannot write, or hears no neighbour.
     ///
     /// Each client that waits asks this often, so they share the answers.
-    pub async fn check_touch(&self) -> Result<(), Refusal> {
-        let mut last = self.touch.lock().await;
+    pub async fn check_fitness(&self) -> Result<(), Refusal> {
+        let mut last = self.fitness.lock().await;
         if last.as_ref().is_none_or(|(at, _)| at.elapsed() > SILENCE / 8) {
-            let result = self.test_touch().await;
+            let result = self.test_fitness().await;
             *last = Some((Instant::now(), result));
         }
         last.as_ref().map_or(Ok(()), |(_, result)| result.clone())
     }
 
-    async fn test_touch(&self) -> Result<(), Refusal> {
+    async fn test_fitness(&self) -> Result<(), Refusal> {
         let began = Instant::now();
         while self.users.progress().has_siblings {
             let Reply::Status(status) = self.ask(Command::Status).await? else {
                 unreachable!("the core answers Status with its status")
             };
+            if let Some(reason) = status.not_ready.or_else(|| self.keys.fault()) {
+                return Err(unfit(&reason));
+            }
             if status.silence > SILENCE / 2 {
                 self.switch.submit([(Call { session: 0, number: 0 }, Command::Ping)]);
             }
@@ -148,10 +160,7 @@ impl Service {
                 break;
             }
             if began.elapsed() > SILENCE / 2 {
-                return Err(Refusal::new(
-                    Code::Unavailable,
-                    "no neighbour answers this node; try a sibling",
-                ));
+                return Err(unfit("no neighbour answers this node"));
             }
             tokio::time::sleep(SILENCE / 40).await;
         }

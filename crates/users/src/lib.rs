@@ -36,7 +36,9 @@ pub use pass::{Prover, token_with_pass, vouch_for_new_key};
 pub use store::{USERS_FILE, USERS_KEY_FILE, create_key, read_secret};
 pub use usage::{Kind, Quota, Usage};
 pub use user::{Revocable, User};
-pub use users::{Claim, FormerLink, Place, Profile, Progress, Siblings, Users, set_admin_token, spent_link};
+pub use users::{
+    Claim, FormerLink, Place, Profile, Progress, Siblings, Users, set_admin_token, spent_link,
+};
 
 /// The chat's accounts, beside the config. They may have been brought from another node.
 pub const ACCOUNTS_FILE: &str = "accounts.db";

@@ -13,7 +13,7 @@ from .errors import Disconnected, Invalid, TooLarge
 
 T = TypeVar("T")
 
-MAX_BODY = 1 << 20
+MAX_BODY, MAX_IMPORT = 1 << 20, 4 << 20
 PAGED = ("messages", "search")
 
 
@@ -27,8 +27,8 @@ class Calls:
 
     def ask(self, answer: type[T], call: str, effect: Effect, /, **fields: object) -> T:
         fields = {name: it for name, it in fields.items() if it is not None}
-        if len(msgspec.json.encode(fields)) > MAX_BODY:
-            raise TooLarge("a call holds at most 1 MiB")
+        if len(msgspec.json.encode(fields)) > (MAX_IMPORT if call == "import" else MAX_BODY):
+            raise TooLarge("a call holds at most 1 MiB, and an import 4")
         key = str(fields["key"]) if "key" in fields else None
         call_id, numbers = secrets.token_hex(8), itertools.count(1)
 

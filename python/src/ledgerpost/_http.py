@@ -6,6 +6,7 @@ import re
 import ssl
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from enum import IntEnum
 from functools import cache
 from http.client import BadStatusLine
 from typing import TypeVar
@@ -24,7 +25,19 @@ TIMEOUT = 12.0
 # More threads than this can make calls, but their connections are not kept.
 IDLE_CONNECTIONS = 64
 RUN = "Ledgerpost-Run"
+SIBLINGS = "Ledgerpost-Siblings"
 TLS_ALERT = "\x15\x03"
+
+
+class Fitness(IntEnum):
+    """What a node's answer says of it, the worst first."""
+
+    #: It is silent or names no siblings, as a proxy, a wiped node and a removed one.
+    NONE = 0
+    AILING = 1
+    #: It knows the siblings' tokens, and this is none of them.
+    REFUSES_TOKEN = 2
+    FIT = 3
 
 
 class Refusal(msgspec.Struct):
@@ -33,7 +46,7 @@ class Refusal(msgspec.Struct):
 
 
 class Http:
-    """`on_siblings` hears the addresses of the node's siblings, with each success."""
+    """`on_siblings` hears the addresses of the node's siblings, whenever that knows the token."""
 
     def __init__(
         self, url: str, token: str | None, timeout: float, on_siblings: Callable[["Http", list[str]], None]
@@ -78,6 +91,15 @@ class Http:
         self, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None, *, quiet: float = 0
     ) -> urllib3.BaseHTTPResponse:
         """Returns a success with its body unread. A sound node may leave that `quiet` for so many seconds."""
+        response = self._exchange(path, body, headers, quiet)
+        if response.status >= 300:
+            with translated_errors():
+                raise _failure(response)
+        return response
+
+    def _exchange(
+        self, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None, quiet: float = 0
+    ) -> urllib3.BaseHTTPResponse:
         if self.is_closed:
             raise Invalid("the client is closed")
         with translated_errors():
@@ -97,18 +119,18 @@ class Http:
                 self.has_connected = True
                 raise
             self.has_connected, self.run = True, response.headers.get(RUN, self.run)
-            if response.status >= 300:
-                raise _failure(response)
-            self._on_siblings(self, response.headers.get("Ledgerpost-Siblings", "").split())
+            if _fitness(response) in (Fitness.AILING, Fitness.FIT):
+                self._on_siblings(self, response.headers.get(SIBLINGS, "").split())
             return response
 
-    def probe(self) -> bool:
-        """Whether the node is fit to serve this token."""
+    def probe(self) -> Fitness:
         try:
-            self.request(object, "siblings")
+            response = self._exchange("siblings")
+            with translated_errors():
+                decode(response.data, object)
         except LedgerpostError:
-            return False
-        return True
+            return Fitness.NONE
+        return _fitness(response)
 
     def close(self) -> None:
         self.is_closed = True
@@ -149,6 +171,14 @@ def _why_unreachable(error: HTTPError) -> str | None:
     if isinstance(cause, BadStatusLine) and str(cause).startswith(TLS_ALERT):
         return "that port speaks only TLS, so use https://"
     return None
+
+
+def _fitness(response: urllib3.BaseHTTPResponse) -> Fitness:
+    if response.status < 300:
+        return Fitness.FIT
+    if SIBLINGS not in response.headers:
+        return Fitness.NONE
+    return Fitness.REFUSES_TOKEN if response.status == 401 else Fitness.AILING
 
 
 def _failure(response: urllib3.BaseHTTPResponse) -> LedgerpostError:

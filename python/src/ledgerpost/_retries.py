@@ -58,6 +58,8 @@ def retry(
         last = None
     in_doubt = last is not None and last.is_in_doubt
     while True:
+        if effect in (Effect.IDEMPOTENT, Effect.NOT_IDEMPOTENT) and last is None:
+            route.check()
         http = route.http
         failovers, first_run = (last.failovers + (last.url != http.url), last.first_run) if last else (0, None)
         this = Try(http.url, failovers, time.time(), first_run or http.run)

@@ -1,5 +1,6 @@
-"""Which of a node's siblings a client uses. It moves only to one that answers while its own does not."""
+"""Which of a node's siblings a client uses. It moves only to one whose `Fitness` is better than its own's."""
 
+import math
 import os
 import threading
 import time
@@ -10,13 +11,15 @@ from contextlib import suppress
 from functools import cache
 from typing import NamedTuple, TypeVar
 
-from ._http import Http
+from ._http import Fitness, Http
 from .errors import Disconnected, Invalid, Overloaded, Unauthorized, Unavailable, Unreachable
 
 T = TypeVar("T")
 
 # While anything waits for the node, it is probed this often, in seconds. The others are probed after its head start.
 PROBE_EVERY, HEAD_START = 1.5, 1.0
+# A stream from a node without siblings asks this often whether it has been given any.
+LEARN_EVERY = 10.0
 KEYS_KEPT = 10_000
 
 
@@ -40,7 +43,7 @@ class Route:
         self._others = [self._connect(it) for it in siblings]
         self._used = {self._first, *self._others}
         self._lock_of = cache(lambda _pid: threading.Lock())
-        self._reviewed_at = 0.0
+        self._reviewed_at = self._learnt_at = -math.inf
         self._tries: OrderedDict[object, Try | None] = OrderedDict()
         self.is_closed = False
 
@@ -58,7 +61,11 @@ class Route:
             raise Invalid("the client is closed")
         try:
             if not self.siblings:
-                return work()
+                answer = work()
+                if time.monotonic() - self._learnt_at > LEARN_EVERY:
+                    self._learnt_at = time.monotonic()
+                    _in_background(http.probe)
+                return answer
             result = _in_background(work)
             while not wait([result], PROBE_EVERY).done:
                 self._review(http, since=time.monotonic() - PROBE_EVERY / 2)
@@ -71,6 +78,11 @@ class Route:
             if isinstance(error, Unauthorized) and self.http is not http:
                 raise Unreachable("the node does not know the token, and a sibling has taken over") from error
             raise
+
+    def check(self) -> None:
+        """Comes before a write that no sibling could repeat, so that it is not spent on a node that has failed."""
+        if self._reviewed_at < (since := time.monotonic() - PROBE_EVERY):
+            self._review(self.http, since)
 
     def last_try(self, key: object) -> Try | None:
         return self._tries.get(key)
@@ -91,6 +103,7 @@ class Route:
         if http is self.http:
             self._others = [self._connect(it) for it in urls if it.startswith(schemes)]
             self._used.update(self._others)
+            self._learnt_at = time.monotonic()
 
     def _review(self, http: Http, since: float) -> None:
         """One that has ended `since` then will do, so that many threads share it."""
@@ -100,12 +113,17 @@ class Route:
             if self.http is not http or self._reviewed_at >= since:
                 return
             probes = {_in_background(http.probe): http}
-            if not any(it.result() for it in wait(probes, HEAD_START).done):
+            if not any(it.result() is Fitness.FIT for it in wait(probes, HEAD_START).done):
                 others = {self._first, *self._others} - {http}
                 probes |= {_in_background(it.probe): it for it in others}
+            fitness = {http: Fitness.NONE}
             with suppress(TimeoutError):
-                answered = (probes[it] for it in as_completed(probes, PROBE_EVERY + HEAD_START) if it.result())
-                self.http = next(answered, http)
+                for probe in as_completed(probes, PROBE_EVERY + HEAD_START):
+                    fitness[probes[probe]] = probe.result()
+                    if probe.result() is Fitness.FIT:
+                        break
+            # Of equals it takes the first, which is its own.
+            self.http = max(fitness, key=lambda it: fitness[it])
             if self.http is not http:
                 self._others = [*self._others, http]
             self._reviewed_at = time.monotonic()

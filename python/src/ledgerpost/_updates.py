@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Iterator
 from functools import partial
+from itertools import chain
 
 import msgspec
 
@@ -20,7 +21,34 @@ LONGEST_WAIT = 8
 
 def follow(route: Route, http: Http, first: Updates) -> Iterator[Updates]:
     """`first` is from `http`."""
+    return _follow(route, http, first, _earlier(route, http, first) if route.siblings else [])
+
+
+def _earlier(route: Route, http: Http, first: Updates) -> list[RoomMessage]:
+    """The messages from before `first` that a sibling would repeat, as far as `http` tells at the first try."""
+
+    def messages(start: dict[str, int]) -> Iterator[RoomMessage]:
+        while start:
+            page = route.watch(http, partial(http.request, Updates, "chat/updates", msgspec.json.encode(start)))
+            yield from page.messages
+            start = {"after": page.cursor} if page.more else {}
+
+    try:
+        resume = first.resume or route.watch(http, partial(http.request, Updates, "chat/updates", b"{}")).resume
+        recent = list(messages({"resume": resume} if resume else {}))
+        # This comes last, so that it has all of those that are news.
+        news = {it.id for it in chain(first.messages, messages({"after": first.cursor}))}
+    except TemporaryError:
+        return []
+    return [it for it in recent if it.id not in news]
+
+
+def _follow(route: Route, http: Http, first: Updates, earlier: list[RoomMessage]) -> Iterator[Updates]:
     seen, resume = Seen(), None
+    for message in earlier:
+        seen.add(message.id, message.sent_at)
+        seen.revise(message.id, _version(message))
+    earlier.clear()
     polled: tuple[Http, Updates] | None = http, first
     while polled:
         http, update = polled

@@ -196,7 +196,9 @@ class Rooms:
 
     def mark_read(self, room: str, message: str | None = None, *, channel: str | None = None) -> Unread:
         """Moves the read mark on, to a message or to the room's end."""
-        return self._calls.ask(Unread, "mark_read", Effect.PORTABLE, room=room, message=message, channel=channel)
+        # A try that was given up may arrive late, and the room's end would then be further on.
+        effect = Effect.IDEMPOTENT if message is None else Effect.PORTABLE
+        return self._calls.ask(Unread, "mark_read", effect, room=room, message=message, channel=channel)
 
     def search(
         self,

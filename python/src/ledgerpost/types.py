@@ -276,6 +276,8 @@ class NewUser(Struct):
     token: str
     #: The room that they have joined, if that was asked for and worked.
     room: str | None = None
+    #: If not, why.
+    warning: str | None = None
 
 
 class NewWebhook(Struct):

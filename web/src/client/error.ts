@@ -14,6 +14,8 @@ export interface Refusal {
   message: string;
   /** For a first try whose stamp is behind: the time to stamp after. */
   topic_time?: number;
+  /** For a call of rooms: in seconds, if it is more than one. */
+  retry_after?: number;
 }
 
 export class LedgerpostError extends Error {
@@ -23,6 +25,8 @@ export class LedgerpostError extends Error {
     readonly code: ErrorCode,
     message: string,
     readonly topicTime?: number,
+    /** The same request will not succeed within so many seconds. */
+    readonly retryAfter = 0,
   ) {
     super(message);
   }
@@ -37,8 +41,8 @@ export class LedgerpostError extends Error {
 export const isRefusal = (body: unknown): body is Refusal =>
   [...TEMPORARY, ...LASTING].some((code) => code === (body as Refusal | null)?.error);
 
-export const refused = ({ error, message, topic_time }: Refusal) =>
-  new LedgerpostError(error, message, topic_time);
+export const refused = ({ error, message, topic_time, retry_after }: Refusal) =>
+  new LedgerpostError(error, message, topic_time, retry_after);
 
 export const disconnected = () => new LedgerpostError("disconnected", "the node cannot be reached");
 

@@ -126,7 +126,8 @@ export async function insist<T>(call: () => Promise<T>, signal?: AbortSignal): P
       return await call();
     } catch (error) {
       const mayPass = isTemporary(error) && error.code !== "over_quota";
-      if (!mayPass || performance.now() - start > PATIENCE_MS) throw error;
+      if (!mayPass || performance.now() - start + 1000 * error.retryAfter > PATIENCE_MS)
+        throw error;
     }
   }
 }

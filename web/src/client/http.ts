@@ -45,6 +45,19 @@ export async function call<T>(
   headers: Record<string, string> = {},
   signal?: AbortSignal,
 ): Promise<T> {
+  const { response, body } = await exchange(endpoint, path, question, headers, signal);
+  if (!response.ok) throw isRefusal(body) ? refused(body) : disconnected();
+  return body as T;
+}
+
+/** The same, but it fails only if no JSON comes. */
+export async function exchange(
+  endpoint: Endpoint,
+  path: string,
+  question?: object,
+  headers: Record<string, string> = {},
+  signal?: AbortSignal,
+): Promise<{ response: Response; body: unknown }> {
   checkToken(endpoint.token);
   if (signal?.aborted) throw disconnected();
   const abort = new AbortController();
@@ -55,19 +68,17 @@ export async function call<T>(
     timer = setTimeout(() => abort.abort(), ANSWER_TIMEOUT_MS);
   };
   expectMore();
-  const [ok, body] = await fetch(locate(endpoint, path), {
+  return fetch(locate(endpoint, path), {
     ...(question && { method: "POST", body: stringify(question) }),
     headers: { ...headers, authorization: `Bearer ${endpoint.token}` },
     signal: abort.signal,
   })
-    .then(async (response) => [response.ok, await readJson(response, expectMore)] as const)
+    .then(async (response) => ({ response, body: await readJson(response, expectMore) }))
     .catch(() => Promise.reject(disconnected()))
     .finally(() => {
       clearTimeout(timer);
       abort.abort();
     });
-  if (!ok) throw isRefusal(body) ? refused(body) : disconnected();
-  return body as T;
 }
 
 async function readJson({ body }: Response, onBytes: () => void): Promise<unknown> {

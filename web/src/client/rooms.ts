@@ -319,6 +319,8 @@ export class Rooms {
     const request = { type, ...(fields as object) };
     let node = "";
     try {
+      // It may be too large for a WebSocket's message.
+      if (type === "import") return await this.link.fetch<Calls[Type][1]>("chat/import", fields);
       const answer = await this.link.attempt<Calls[Type][1]>(() =>
         this.failover.adapt(request, (node = this.link.identity.node), options),
       );

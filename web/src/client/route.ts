@@ -1,12 +1,17 @@
-// Which of a node's siblings is used. A client moves only to one that answers while its own does not.
+// Which of a node's siblings is used. A client moves only to one that is fitter than its own.
 
-import { call } from "./http.ts";
+import { exchange } from "./http.ts";
 import type { Endpoint } from "./types.ts";
 
 /** While there are siblings, the node is probed this often. */
 const PROBE_EVERY_MS = 1500;
 /** The others are probed once it has failed, or has had this long. */
 const HEAD_START_MS = 1000;
+/**
+ * What a node's answer says of it, the worst first. `NONE` is silent or names no siblings, as a proxy, a wiped
+ * node and a removed one. `REFUSES_TOKEN` knows the siblings' tokens, and ours is none of them.
+ */
+const [NONE, AILING, REFUSES_TOKEN, FIT] = [0, 1, 2, 3];
 
 /** Clients that were given the same object move together, and share their probes. */
 const routes = new WeakMap<Endpoint, Route>();
@@ -74,22 +79,33 @@ export class Route {
 
   private async race(): Promise<void> {
     const [from, losers] = [this.url, new AbortController()];
-    const probe = (url: string, signal?: AbortSignal) =>
-      call({ url, token: this.given.token }, "siblings", undefined, {}, signal).then(() => url);
+    const found = new Map([[from, NONE]]);
+    const probe = async (url: string) => {
+      const fitness = await this.probe(url, losers.signal);
+      if (!losers.signal.aborted) found.set(url, fitness);
+      if (fitness === FIT) losers.abort();
+    };
     const patience = setTimeout(() => losers.abort(), PROBE_EVERY_MS + 2 * HEAD_START_MS);
     let headStart: ReturnType<typeof setTimeout> | undefined;
-    const own = probe(from, losers.signal);
-    const isLate = new Promise((resolve) => {
-      headStart = setTimeout(resolve, HEAD_START_MS);
-      own.catch(resolve);
-    });
+    const own = probe(from);
+    await Promise.race([own, new Promise((done) => (headStart = setTimeout(done, HEAD_START_MS)))]);
     const others = [this.first, ...this.siblings].filter((it) => it !== from);
-    const rest = isLate.then(() => Promise.any(others.map((it) => probe(it, losers.signal))));
-    this.url = await Promise.any([own, rest]).catch(() => from);
+    await Promise.all([own, ...others.map(probe)]);
     [patience, headStart].forEach(clearTimeout);
-    losers.abort();
+    // Of equals it takes the first, which is its own.
+    [this.url] = [...found].reduce((best, it) => (it[1] > best[1] ? it : best));
     if (this.url === from) return;
     this.others = [...this.others, from];
     this.watchers.forEach((onMove) => onMove());
+  }
+
+  private async probe(url: string, signal: AbortSignal): Promise<number> {
+    const endpoint = { url, token: this.given.token };
+    const answer = await exchange(endpoint, "siblings", undefined, {}, signal).catch(
+      () => undefined,
+    );
+    if (answer?.response.ok) return FIT;
+    if (!answer?.response.headers.has("ledgerpost-siblings")) return NONE;
+    return answer.response.status === 401 ? REFUSES_TOKEN : AILING;
   }
 }

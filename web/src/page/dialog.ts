@@ -62,7 +62,8 @@ export class Dialog {
 
 /** Keeps on the screen what a call that has succeeded says of its limits. */
 export function showWarning({ warning }: { warning?: string }): void {
-  if (warning) new Dialog("Done, but", h("p", { class: "warn", role: "status" }, sentence(warning)));
+  if (warning)
+    new Dialog("Done, but", h("p", { class: "warn", role: "status" }, sentence(warning)));
 }
 
 export const field = (label: string, control: Element) =>

@@ -1,5 +1,6 @@
 // Keeps what the page needs to start while its node is down: the siblings' addresses, and itself.
 
+import { call } from "../client/http.ts";
 import type { Endpoint } from "../client/index.ts";
 import { HOME, store } from "./session.ts";
 import { startWorker } from "./worker.ts";
@@ -7,14 +8,32 @@ import { startWorker } from "./worker.ts";
 const KEY = `ledgerpost.siblings ${HOME.pathname}`;
 /** The siblings for which this tab has loaded again. */
 const RELOADED = `ledgerpost.reloaded ${HOME.pathname}`;
+const HEALTH_MS = 3000;
+
+const kept = () => localStorage.getItem(KEY)?.split(" ").filter(Boolean) ?? [];
+
+/** For one who has no token yet: the first that is ready of the page's node and its siblings. */
+export async function readyNode(): Promise<string> {
+  for (const url of kept().length > 0 ? [HOME.href, ...kept()] : []) {
+    const health = call(
+      { url, token: "none" },
+      "health",
+      undefined,
+      {},
+      AbortSignal.timeout(HEALTH_MS),
+    );
+    if (await health.catch(() => false)) return url;
+  }
+  return HOME.href;
+}
 
 export function withSiblings(endpoint: Endpoint): Endpoint {
-  const siblings = localStorage.getItem(KEY)?.split(" ").filter(Boolean);
+  const siblings = kept();
   const onSiblings = (urls: string[]) => {
     store(KEY, urls.join(" "));
     keepPage();
   };
-  if (siblings?.length) keepPage();
+  if (siblings.length > 0) keepPage();
   addEventListener("securitypolicyviolation", renewPolicy);
   return { ...endpoint, siblings, onSiblings };
 }

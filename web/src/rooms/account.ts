@@ -203,7 +203,8 @@ export class Account {
     const { place: open, messages = [] } = this.timeline ?? {};
     const isThere = !message || messages.some(({ id }) => id === message);
     const stays = !channel && !thread && open?.room === room.id;
-    if (!room.community) return stays && isThere && !open.channel ? open : { room: room.id, thread };
+    if (!room.community)
+      return stays && isThere && !open.channel ? open : { room: room.id, thread };
     if (stays && channelOf(room, open.channel)) return open;
     const known = channelOf(room, channel ?? this.saved.channelIn(room.id));
     return { room: room.id, channel: known?.id ?? GENERAL, thread };

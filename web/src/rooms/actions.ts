@@ -23,7 +23,8 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
   });
   const reply = () => {
     dialog.close();
-    if (message.thread) account.open(room.id, { channel: message.channel, thread: message.thread.id });
+    if (message.thread)
+      account.open(room.id, { channel: message.channel, thread: message.thread.id });
     account.replyTo = message.id;
     account.changed();
   };

@@ -62,7 +62,11 @@ export function showRules(account: Account, room: Room): void {
     showCrowd(account, room, { waiting: true });
   };
   const stopWave = async () => {
-    const done = await account.call("set_rules", { room: room.id, entry: "approval", recent: "1h" });
+    const done = await account.call("set_rules", {
+      room: room.id,
+      entry: "approval",
+      recent: "1h",
+    });
     showWaiting();
     showWarning(done);
   };

@@ -90,7 +90,9 @@ function offerActions(
     dialog.button(label, closing(action));
   const [ban, purge, undo] = [checkbox(), checkbox(), checkbox()];
   const remove = () =>
-    call("remove", { ...target, ban: ban.checked, purge: purge.checked, undo: undo.checked }).then(showWarning);
+    call("remove", { ...target, ban: ban.checked, purge: purge.checked, undo: undo.checked }).then(
+      showWarning,
+    );
   const purgeAll = async () => confirm("Delete all their messages here?") && call("purge", target);
   const roles = room.role === "owner" && role !== null ? ROLES.filter((it) => it !== role) : [];
   const duration = select(TIMEOUTS);
@@ -139,7 +141,8 @@ function offerActions(
   );
 }
 
-export function showInvite({ call, me }: Account, { id: room, kind }: Room): void {
+export function showInvite(account: Account, { id: room, kind }: Room): void {
+  const { call, me } = account;
   const dialog = new Dialog("Invite people");
   const [who, undo, result] = [idInput(), checkbox(), h("div", { role: "status" })];
   const invite = async () => {

@@ -58,15 +58,10 @@ async function devices(dialog: Dialog, account: Account, me: Me, news?: Child): 
       rooms: chosen.length > 0 ? chosen : undefined,
       expires_in: life.value || undefined,
     });
-    await devices(
-      dialog,
-      account,
-      me,
-      [
-        copyable("Open this on the device", `${account.home}#token=${token}&remember`),
-        copyable("Its token, which cannot be shown again", token),
-      ],
-    );
+    await devices(dialog, account, me, [
+      copyable("Open this on the device", `${account.home}#token=${token}&remember`),
+      copyable("Its token, which cannot be shown again", token),
+    ]);
   };
   const row = ({ name, read_only, rooms, expires_at }: Device) => {
     const until = expires_at && `until ${new Date(expires_at).toLocaleString()}`;

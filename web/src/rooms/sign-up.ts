@@ -5,6 +5,7 @@ import { check, checkbox, copyable } from "../page/dialog.ts";
 import { h, render, submitted, type Child } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
 import { HOME } from "../page/session.ts";
+import { readyNode } from "../page/siblings.ts";
 import { brand, offerToken, remembersToken } from "../page/sign-in.ts";
 
 const RESET = "You keep your account and rooms. All your earlier tokens and devices stop working.";
@@ -49,7 +50,12 @@ export async function signUp(
     if (isReset) await ask("Get a new token", whose, h("p", "muted", RESET), alert);
     else
       await ask("Sign up", trust, invited, h("label", { for: "name" }, "Your name"), name, alert);
-    const endpoint = { url: HOME, token: "none" };
+    // Only the node that may have taken a try can repeat its answer.
+    const endpoint = {
+      url: sessionStorage.getItem(`${key} node`) ?? (await readyNode()),
+      token: "none",
+    };
+    sessionStorage.setItem(`${key} node`, endpoint.url);
     const headers = { "ledgerpost-try": `${id}/${++tries}` };
     token = await call<{ token: string }>(
       endpoint,
@@ -70,8 +76,7 @@ export async function signUp(
     check("Remember on this device", remember),
   );
   offerToken(token, remember.checked);
-  sessionStorage.removeItem(key);
-  sessionStorage.removeItem(`${key} id`);
+  for (const it of [key, `${key} id`, `${key} node`]) sessionStorage.removeItem(it);
 }
 
 function randomId(): string {

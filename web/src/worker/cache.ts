@@ -25,7 +25,8 @@ export async function serve(event: FetchEvent): Promise<Response> {
   const [cache, url] = [await open().catch(ignore), withoutFragment(event.request.url)];
   const fresh = fetch(event.request).then(async (response) => {
     // With no room for it, an earlier copy must go too, since it may not fit the page's other files.
-    if (response.ok) await cache?.put(url, response.clone()).catch(() => cache.delete(url).catch(ignore));
+    if (response.ok)
+      await cache?.put(url, response.clone()).catch(() => cache.delete(url).catch(ignore));
     return response;
   });
   event.waitUntil(fresh.catch(ignore));

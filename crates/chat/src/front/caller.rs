@@ -52,8 +52,12 @@ impl Caller {
         let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
         self.memory = Some(memory.into());
         let Self { chat, user, .. } = &self;
-        user.admit()?;
+        user.admit().map_err(Refusal::unsent)?;
         user.device.iter().try_for_each(|device| call.check(device))?;
+        // Later on, a part of it may have left.
+        if call.publishes() {
+            user.usage.check(users::Kind::Publish).map_err(Refusal::unsent)?;
+        }
         if let Some(attempt) = attempt {
             self.check_attempt(&call, attempt).await?;
         }

@@ -74,6 +74,11 @@ impl Chat {
         self.setup.faults.lock().warning()
     }
 
+    /// Such a fault, if it stops all rooms.
+    pub fn outage(&self) -> Option<String> {
+        self.setup.faults.lock().outage()
+    }
+
     /// Waits for the engine to close its databases, as the node stops.
     pub fn close(&self) {
         let Some((errands, thread)) = self.engine.lock().take() else { return };
@@ -108,9 +113,20 @@ impl Chat {
         if let Some(link) = join {
             let user = self.service.authenticate(answer["token"].as_str().unwrap_or_default());
             let join = async { self.run_errand(Some(user?), Call::Join { link }, None).await };
-            let joined = tokio::time::timeout(JOIN_WITHIN, join).await.ok().and_then(Result::ok);
-            answer["room"] =
-                joined.and_then(|it| it.parse::<Value>().ok()).unwrap_or_default()["room"].take();
+            let joined = tokio::time::timeout(JOIN_WITHIN, join).await.unwrap_or(Err(too_late()));
+            answer["room"] = match joined.and_then(|it| it.parse::<Value>()) {
+                Ok(mut joined) => joined["room"].take(),
+                Err(refusal) => {
+                    let failure = match refusal.code.is_temporary() {
+                        true => "you may not be in the room yet, so `join` it with your token",
+                        false => "you are not in the room",
+                    };
+                    let earlier = answer["warning"].as_str().map(|it| format!("{it}; and "));
+                    let earlier = earlier.unwrap_or_default();
+                    answer["warning"] = format!("{earlier}{failure}: {}", refusal.message).into();
+                    Value::Null
+                }
+            };
         }
         Ok(answer)
     }

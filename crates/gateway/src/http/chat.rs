@@ -13,7 +13,7 @@ use client::{Code, Refusal, invalid};
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use sessions::{Session, clock};
 use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
 
@@ -21,8 +21,10 @@ use super::error::Result;
 use super::framing::{self, Framed, Message};
 use super::{Api, extract, pieces, text};
 
-/// Holds the longest message with every byte escaped, and the export of an account in the most rooms.
+/// Holds the longest message with every byte escaped.
 const MAX_BODY: usize = 1 << 20;
+/// Holds the export of an account that is at all its limits, with what a merge of siblings' copies may add.
+const MAX_IMPORT: usize = 4 << 20;
 const MAX_SIGN_UP: usize = 4 << 10;
 /// A WebSocket is not read while so many of its calls are unanswered.
 const MAX_CALLS: usize = 64;
@@ -45,8 +47,9 @@ pub async fn call(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response> {
-    let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
-    let call = read_call(&uri, body, MAX_BODY).await?;
+    let most = if extract::path_name(&uri)? == "import" { MAX_IMPORT } else { MAX_BODY };
+    let _memory = session.lease(extract::most_bytes(&body, most)).map_err(Refusal::unsent)?;
+    let call = read_call(&uri, body, most).await?;
     let answer = Caller::new(&chat, &session).attempt(call, attempt(&headers)?).await?;
     let mut answer = answer.text.into_bytes();
     answer.shrink_to_fit();
@@ -195,7 +198,14 @@ fn parse(frame: &str) -> (Tag, std::result::Result<Asked, Refusal>) {
 /// An answer is an object, whose fields follow those of the frame.
 fn frame_of(kind: &str, tag: Tag, answer: Outcome) -> String {
     match answer.as_ref().map(|it| &it.text[1..]) {
-        Err(refusal) => text::frame("error", tag, refusal),
+        Err(refusal) => {
+            let mut fields = json!(refusal);
+            // A second goes without saying.
+            if let Some(wait) = refusal.retry_after().map(|it| it.as_secs()).filter(|it| *it > 1) {
+                fields["retry_after"] = wait.into();
+            }
+            text::frame("error", tag, fields)
+        }
         Ok(rest) => {
             let comma = if rest == "}" { "" } else { "," };
             [r#"{"type":""#, kind, r#"","tag":"#, &tag.to_string(), comma, rest].concat()

@@ -32,12 +32,19 @@ impl FromRequestParts<Api> for Session {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
         let service = &api.0.service;
-        let user = user(&parts.headers, service).await?;
         let header = parts.extensions.get::<super::siblings::Header>();
-        header.expect("every request is given one").set(service.siblings_of(&user));
-        seat(&parts.extensions).claim(&user)?;
+        let header = header.expect("every request is given one");
+        let unsent = |it: Refusal| if parts.method.is_safe() { it } else { it.unsent() };
+        let user = user(&parts.headers, service).await.map_err(|Failure(refusal)| {
+            if refusal.code == Code::Unauthorized {
+                header.set(service.other_siblings());
+            }
+            unsent(refusal)
+        })?;
+        header.set(service.siblings_of(&user));
+        seat(&parts.extensions).claim(&user).map_err(unsent)?;
         check_query(&parts.method, &parts.uri)?;
-        Ok(Session::open(service.clone(), user)?)
+        Ok(Session::open(service.clone(), user).map_err(unsent)?)
     }
 }
 

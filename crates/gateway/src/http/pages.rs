@@ -55,10 +55,20 @@ const HEADERS: [(HeaderName, &str); 3] = [
 fn policy(Api(chat): &Api) -> [(HeaderName, String); 1] {
     let mut policy = POLICY.to_owned();
     for sibling in &chat.service.users.siblings().present {
-        let origin = Vec::from_iter(sibling.url.split('/').take(3)).join("/");
+        let origin = source(&sibling.url);
         policy += &format!(" {origin} {}", origin.replacen("http", "ws", 1));
     }
     [(CONTENT_SECURITY_POLICY, policy)]
+}
+
+/// What lets a page call `url`. A policy can name no IPv6 address, nor a host with `_`, so that is any host at its port.
+fn source(url: &str) -> String {
+    let (scheme, rest) = url.split_once("://").unwrap_or_default();
+    let authority = rest.split('/').next().unwrap_or_default();
+    let colon = authority.rfind(':').filter(|_| !authority.ends_with(']'));
+    let (host, port) = authority.split_at(colon.unwrap_or(authority.len()));
+    let has_name = host.bytes().all(|it| it.is_ascii_alphanumeric() || b"-.".contains(&it));
+    format!("{scheme}://{}{port}", if has_name { host } else { "*" })
 }
 
 pub fn router() -> Router<Api> {
@@ -77,4 +87,20 @@ pub fn router() -> Router<Api> {
         };
         router.route(path, get(serve))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_policy_names_each_host_that_it_can() {
+        for (url, source) in [
+            ("https://a-1.example/chat", "https://a-1.example"),
+            ("http://10.0.0.1:7700", "http://10.0.0.1:7700"),
+            ("http://[::1]:7700/x", "http://*:7700"),
+            ("https://[2001:db8::1]", "https://*"),
+            ("https://a_b.example:8443", "https://*:8443"),
+        ] {
+            assert_eq!(super::source(url), source);
+        }
+    }
 }

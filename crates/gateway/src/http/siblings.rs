@@ -17,6 +17,8 @@ use super::error::Result;
 use super::extract::{self, Admin};
 
 /// The header by which any answer to a user names the other siblings. It is known once the token is.
+///
+/// On a `401` it shows that the node has not merely lost its users. The pages name the same addresses to anybody.
 #[derive(Clone, Default)]
 pub struct Header(Arc<OnceLock<HeaderValue>>);
 
@@ -36,15 +38,18 @@ impl Header {
     }
 }
 
-/// Where else the caller's token works.
+/// Where else the caller's token works. It is also the probe by which clients choose among those.
 pub async fn list(State(Api(chat)): State<Api>, session: Session) -> Result<Json<Siblings>> {
     let (service, mut siblings) = (&chat.service, Vec::new());
     if session.user.is_admin {
         // The status then lists one that has just been added. If the log is out of reach, it lists those known.
         _ = service.users.await_news().await;
     } else {
-        service.check_touch().await?;
+        service.check_fitness().await?;
         siblings = service.users.siblings().addresses();
+        if let Some(outage) = chat.outage().filter(|_| !siblings.is_empty()) {
+            return Err(sessions::unfit(&outage).into());
+        }
     }
     Ok(Json(Siblings { node: Id(service.id.0), siblings }))
 }

@@ -2,15 +2,19 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use node::Config;
+use serde_json::{Map, Value};
 
 use super::invitation_file::ensure_absent;
 use super::print::say;
 use super::target::Target;
 
 const ELSEWHERE: &str = "elsewhere";
+/// For the node, which may hang.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,7 +24,7 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { folder, target }: Args) -> Result<()> {
+pub async fn run(Args { folder, target }: Args) -> Result<()> {
     let config = target.local_config()?;
     ensure_absent(&folder)?;
     durable::create_folder(durable::folder_of(&folder))?;
@@ -56,6 +60,12 @@ pub fn run(Args { folder, target }: Args) -> Result<()> {
             count += 1;
         }
     }
+    let bill = bill(&config, &target).await;
+    if !bill.is_empty() {
+        let file = draft.path().join(node::BILL_FILE);
+        count += usize::from(!file.exists());
+        node::files::write_json(&file, &bill)?;
+    }
     File::open(draft.path())?.sync_all()?;
     fs::rename(draft.path(), &folder)?;
     durable::sync_name(&folder)?;
@@ -63,6 +73,15 @@ pub fn run(Args { folder, target }: Args) -> Result<()> {
         say!("The files that the config names outside its folder are under {ELSEWHERE}/.")?;
     }
     Ok(say!("Copied {count} files into {}. Keep it secret.", folder.display())?)
+}
+
+/// By day. It is the one thing in the data folder that the network lacks. A node that runs has more than it has saved.
+async fn bill(config: &Config, target: &Target) -> Map<String, Value> {
+    let saved = config.resolve(&config.data).join(node::BILL_FILE);
+    let mut days: Map<_, _> = node::files::read_json(&saved).unwrap_or_default();
+    let latest = async { target.endpoint().ok()?.bill_days().await.ok() };
+    days.extend(tokio::time::timeout(PATIENCE, latest).await.ok().flatten().unwrap_or_default());
+    days
 }
 
 /// All that a start reads by a path in the config, but for the data folder.

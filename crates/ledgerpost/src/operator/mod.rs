@@ -108,7 +108,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::MarkStopped(args) => mark_stopped::run(args),
         Command::Import(args) => import::run(args).await,
         Command::AdminToken(args) => admin_token::run(args).await,
-        Command::Backup(args) => backup::run(args),
+        Command::Backup(args) => backup::run(args).await,
         Command::MetricsToken(args) => metrics_token::run(args),
         Command::User(args) => user::run(args).await,
         Command::Sibling(args) => sibling::run(args).await,

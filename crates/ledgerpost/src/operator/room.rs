@@ -1,5 +1,6 @@
 //! `ledgerpost room`.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
@@ -63,7 +64,14 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         *account = durable::decode_text(&bytes).context("cannot read the export")?;
     }
     let answer = match &call {
-        Call::SignUp { code, name, .. } => target.guest()?.sign_up(code, name).await?,
+        Call::SignUp { code, name, .. } => {
+            let answer = target.guest(code)?.sign_up(code, name).await?;
+            // She is a user all the same, and must get her token.
+            if let Some(warning) = answer["warning"].as_str() {
+                eprintln!("warning: {}", safe(warning));
+            }
+            answer
+        }
         _ => match target.endpoint()?.chat(&call).await {
             // It holds on that node, as a user's revocation does.
             Err(error) if error.to_string().contains(client::REVOCATIONS_OWED) => {
@@ -124,8 +132,33 @@ fn progress(size: u64) -> impl Fn(usize) {
     }
 }
 
+/// The latest messages, with a hash of each one's text, the newer half first. A sibling that takes over repeats them.
+#[derive(Default)]
+struct Printed([HashMap<String, [u8; 16]>; 2]);
+
+impl Printed {
+    const HALF: usize = 100_000;
+
+    /// Returns whether it is new, or has another text.
+    fn add(&mut self, message: &chat::answer::Message) -> bool {
+        let text = base::short_hash(message.text.as_deref().unwrap_or_default().as_bytes());
+        let id = message.id.to_string();
+        let before = self.forget(&id);
+        if self.0[0].len() >= Self::HALF {
+            self.0[1] = std::mem::take(&mut self.0[0]);
+        }
+        self.0[0].insert(id, text);
+        before != Some(text)
+    }
+
+    fn forget(&mut self, id: &str) -> Option<[u8; 16]> {
+        self.0.iter_mut().find_map(|it| it.remove(id))
+    }
+}
+
 async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
     let (mut after, mut is_held_up, mut labels) = (None, false, Labels::default());
+    let mut printed = Printed::default();
     loop {
         match endpoint.chat::<Updates>(&Call::Updates { after, resume: None, wait: true }).await {
             Ok(mut updates) => {
@@ -139,6 +172,10 @@ async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
                         // Such a message has been printed, and its first id still names it.
                         for it in updates.messages.extract_if(.., |it| it.replaces.is_some()) {
                             updates.deleted.retain(|old| Some(old.id) != it.replaces);
+                        }
+                        updates.messages.retain(|it| printed.add(it) || !updates.rebuilt);
+                        for it in &updates.deleted {
+                            printed.forget(&it.id.to_string());
                         }
                         // A channel may have been renamed.
                         if updates.me {

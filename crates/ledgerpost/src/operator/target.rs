@@ -56,16 +56,50 @@ impl Target {
         let token = users::token_with_pass(token, &config.resolve(&config.data));
         match api {
             Some(api) => Ok(Endpoint::new(&api, &token)?),
-            None => local_endpoint(&config, &token),
+            None => self.local_endpoint(&config, &token),
         }
     }
 
     /// For a call that needs no token, so that an address is enough.
-    pub fn guest(&self) -> Result<Endpoint> {
-        let api = self.api.clone().or_else(|| variable("LEDGERPOST_API"));
+    /// The node that its `link` names comes after the flags, and before the environment.
+    pub fn guest(&self, link: &str) -> Result<Endpoint> {
+        let linked = link.trim().split_once('#').map(|it| it.0).filter(|it| it.contains("://"));
+        let api =
+            self.api.clone().or(linked.map(Into::into)).or_else(|| variable("LEDGERPOST_API"));
         match api.filter(|_| self.config.is_none() && self.dir.is_none()) {
             Some(api) => Ok(Endpoint::new(&api, "none")?),
             None => self.endpoint(),
+        }
+    }
+
+    fn local_endpoint(&self, config: &Config, token: &str) -> Result<Endpoint> {
+        let address = on_this_machine(config.api.listen);
+        let port = address.port();
+        ensure!(
+            port != 0,
+            "api.listen has no fixed port; {}, with the one in the node's log",
+            self.advice_to_name("URL")
+        );
+        ensure!(config.api.tls.is_none(), "this API uses TLS; {}", self.advice_for_tls(port));
+        let url = match &config.api.acme {
+            Some(acme) => format!("https://{}:{port}", acme.domains[0]),
+            None => format!("http://{address}"),
+        };
+        Ok(Endpoint::new(&url, token)?.with_address(address))
+    }
+
+    pub fn advice_for_tls(&self, port: u16) -> String {
+        let advice = self.advice_to_name(&format!("https://NAME:{port}"));
+        format!("{advice}, with the name in its certificate")
+    }
+
+    /// With `--api` no config is sought, so one that was found must be named too.
+    fn advice_to_name(&self, url: &str) -> String {
+        match self.config_path() {
+            Ok(path) if self.config.is_none() && self.dir.is_none() => {
+                format!("add --config {} --api {url}", path.display())
+            }
+            _ => format!("add --api {url}"),
         }
     }
 
@@ -82,11 +116,6 @@ impl Target {
     pub fn local_config(&self) -> Result<Config> {
         ensure!(!self.is_remote(), "this needs the node's files; give --config");
         Config::load(&self.config_path()?)
-    }
-
-    /// The node with this config, whatever the environment names.
-    pub fn at(self, config: &Path) -> Self {
-        Self { config: Some(config.to_owned()), ..self }
     }
 
     pub fn names_api(&self) -> bool {
@@ -123,19 +152,4 @@ fn read_token(path: &Path) -> Result<String> {
     let token = node::files::read_text(path)?.trim().to_owned();
     ensure!(!token.is_empty(), "{} is empty, and should hold a token", path.display());
     Ok(token)
-}
-
-fn local_endpoint(config: &Config, token: &str) -> Result<Endpoint> {
-    let address = on_this_machine(config.api.listen);
-    let port = address.port();
-    ensure!(port != 0, "api.listen has no fixed port; add --api with the one in the node's log");
-    ensure!(
-        config.api.tls.is_none(),
-        "this API uses TLS; add --api https://NAME:{port}, with the name in its certificate"
-    );
-    let url = match &config.api.acme {
-        Some(acme) => format!("https://{}:{port}", acme.domains[0]),
-        None => format!("http://{address}"),
-    };
-    Ok(Endpoint::new(&url, token)?.with_address(address))
 }

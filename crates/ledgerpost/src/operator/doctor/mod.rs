@@ -61,7 +61,7 @@ pub async fn run(Args { format, target }: Args) -> Result<()> {
     match Config::load(&path) {
         Ok(config) => {
             report.add("config", Ok((Verdict::Ok, path.display().to_string())));
-            examine(&mut report, &path, &config, &target.at(&path)).await;
+            examine(&mut report, &path, &config, &target).await;
         }
         Err(error) => report.add("config", Err(error)),
     }

@@ -1,6 +1,6 @@
 //! Checks that need the node to be running.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use base::NodeId;
@@ -16,6 +16,9 @@ use crate::operator::target::Target;
 const NOTICEABLE_SKEW: Duration = Duration::from_secs(2);
 /// A test of the node's addresses has ended by then, if it has neighbours.
 const TEST_TIME: Duration = Duration::from_secs(6);
+/// In a calm network with little to copy, a new store is ready by then.
+const LISTING_TIME: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
 
 /// Reports on the node with `id`, and returns its status if it runs.
 pub async fn status(
@@ -25,8 +28,7 @@ pub async fn status(
     id: NodeId,
 ) -> Option<Status> {
     if config.api.tls.is_some() && !target.names_api() {
-        let port = config.api.listen.port();
-        let remedy = format!("add --api https://NAME:{port}, with the name in its certificate");
+        let remedy = target.advice_for_tls(config.api.listen.port());
         report.add("node", Ok((Verdict::Warn, format!("not asked, since it uses TLS; {remedy}"))));
         return None;
     }
@@ -51,12 +53,21 @@ pub async fn status(
 
 async fn ask(target: &Target, id: NodeId) -> Result<Status> {
     let endpoint = target.endpoint()?;
-    let status = tested(&endpoint).await?;
+    let mut status = tested(&endpoint).await?;
     ensure!(status.id.0 == id.0, "another node answers at this API; change api.listen");
     let has_address = status.store.is_some() || !status.address.given_out.is_empty();
     if has_address && status.member && status.links > 0 {
         let fresh = tokio::time::timeout(TEST_TIME, after_test(&endpoint)).await;
-        return fresh.unwrap_or(Ok(status));
+        status = fresh.unwrap_or(Ok(status))?;
+    }
+    // A store that has only now found its address has yet to be listed.
+    let began = Instant::now();
+    while status.not_ready.is_some()
+        && status.address.reachable == Some(true)
+        && began.elapsed() < LISTING_TIME
+    {
+        tokio::time::sleep(POLL).await;
+        status = tested(&endpoint).await?;
     }
     Ok(status)
 }
@@ -66,7 +77,7 @@ async fn after_test(endpoint: &Endpoint) -> Result<Status> {
     endpoint.test_address().await?;
     let before = endpoint.status().await?.address.tests;
     loop {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        tokio::time::sleep(POLL).await;
         let status = endpoint.status().await?;
         if status.address.tests > before {
             return Ok(status);

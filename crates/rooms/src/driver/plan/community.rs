@@ -51,12 +51,14 @@ impl<'a, E> Draft<'a, E> {
         }
         match *order {
             Order::AddChannel { ref name, announcements } => {
-                // A retry finds the channel as it asks for it, and changes nothing.
-                let mut namesakes = self.community().channels().filter(|it| it.name == *name);
-                if namesakes.any(|it| it.announcements != announcements || it.closed) {
+                // A retry finds the channel as it asks for it. Another's must not be changed.
+                let mut channels = self.community().channels();
+                if announcements
+                    && channels.any(|it| it.name == *name && it.announcements.is_none())
+                {
                     return Err(Error::ChannelExists);
                 }
-                drop(namesakes);
+                drop(channels);
                 let id = self.add_channel(name)?;
                 announcements.then(|| self.set(Value::Announcements(id, true)));
                 return Ok(Done::Channel(id));
