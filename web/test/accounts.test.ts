@@ -91,6 +91,7 @@ test("a tab that is still connecting at a sign-out is signed out too", async (t)
 test("a new account of the same name gets nothing, though the first never signed out", async (t) => {
   const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "bob" }));
   await cluster.revokeUser(relay, "bob");
+  await page.getByLabel("Token").waitFor();
   await signIn(page, await cluster.addUser(relay, { name: "bob" }));
   assert.deepEqual(await joined(page), []);
 });

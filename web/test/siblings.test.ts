@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import type { Rooms } from "ledgerpost-web";
 import { insist } from "../src/client/files.ts";
+import { call } from "../src/client/http.ts";
 import { browser, visit } from "./browser.ts";
 import { composer, linkFor, reaches } from "./chat-page.ts";
 import { BINARY, eventually, numbered, type Node } from "./cluster.ts";
@@ -28,6 +29,8 @@ let users = 0;
 async function userWithRoom(t: TestContext) {
   const name = `user${++users}`;
   const user = await eventually(() => cluster.addUser(first, { name }));
+  // Clients would leave it while it recovers from the last test's fault.
+  await eventually(() => call(user, "siblings"));
   const rooms = await connect(t, user);
   const { room } = await rooms.call("create", { name: "Garden", kind: "public" });
   return { name, user, rooms, room };
