@@ -224,7 +224,7 @@ test("a message that may be stored is not called refused when its topic is block
 test("a message that only another tab has tried is not called refused", async (t) => {
   const user = await cluster.addUser(relay, { name: "fay" });
   const page = await openChat(t, "elsewhere", user);
-  await outage(page);
+  const line = await outage(page);
   for (const [index, text] of numbered(2).entries()) {
     await say(page, text);
     await page.getByText("Retrying.").nth(index).waitFor();
@@ -238,7 +238,10 @@ test("a message that only another tab has tried is not called refused", async (t
   );
   await other.close();
   const verdicts = page.getByText(/^(Unconfirmed|Refused)\.\s*$/);
-  await cluster.block(relay, "elsewhere", () => verdicts.nth(1).waitFor());
+  await cluster.block(relay, "elsewhere", async () => {
+    line.isDown = false;
+    await verdicts.nth(1).waitFor();
+  });
   assert.deepEqual(await verdicts.allTextContents(), ["Unconfirmed. ", "Unconfirmed. "]);
 });
 

@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 # While anything waits for the node, it is probed this often, in seconds. The others are probed after its head start.
 PROBE_EVERY, HEAD_START = 1.5, 1.0
-# A stream from a node without siblings asks this often whether it has been given any.
+# A stream names the siblings only as it begins, so its node is asked for them this often.
 LEARN_EVERY = 10.0
 KEYS_KEPT = 10_000
 
@@ -60,24 +60,17 @@ class Route:
         if self.is_closed:
             raise Invalid("the client is closed")
         try:
-            if not self.siblings:
-                answer = work()
-                if time.monotonic() - self._learnt_at > LEARN_EVERY:
-                    self._learnt_at = time.monotonic()
-                    _in_background(http.probe)
-                return answer
-            result = _in_background(work)
-            while not wait([result], PROBE_EVERY).done:
-                self._review(http, since=time.monotonic() - PROBE_EVERY / 2)
-                if self.http is not http and not result.done():
-                    raise Disconnected("the node did not answer, and a sibling has taken over")
-            return result.result()
+            answer = self._probe_during(http, work) if self.siblings else work()
         except (Disconnected, Overloaded, Unauthorized, Unavailable) as error:
             self._review(http, since=time.monotonic())
             # A node that has lost its disk knows no token.
             if isinstance(error, Unauthorized) and self.http is not http:
                 raise Unreachable("the node does not know the token, and a sibling has taken over") from error
             raise
+        if time.monotonic() - self._learnt_at > LEARN_EVERY:
+            self._learnt_at = time.monotonic()
+            _in_background(self.http.probe)
+        return answer
 
     def check(self) -> None:
         """Comes before a write that no sibling could repeat, so that it is not spent on a node that has failed."""
@@ -96,6 +89,14 @@ class Route:
         self.is_closed = True
         for http in list(self._used):
             http.close()
+
+    def _probe_during(self, http: Http, work: Callable[[], T]) -> T:
+        result = _in_background(work)
+        while not wait([result], PROBE_EVERY).done:
+            self._review(http, since=time.monotonic() - PROBE_EVERY / 2)
+            if self.http is not http and not result.done():
+                raise Disconnected("the node did not answer, and a sibling has taken over")
+        return result.result()
 
     def _learn(self, http: Http, urls: list[str]) -> None:
         # A token never goes from TLS to plain text.
