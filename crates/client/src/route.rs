@@ -176,7 +176,10 @@ impl Route {
             Place::exchange(in_time(place.dial()).await?, request).await
         };
         let Ok((headers, answer)) = exchange.await else { return Fitness::None };
-        self.hear(place, &headers, &answer);
+        // Only a call that it has served leaves a node without siblings.
+        if headers.contains_key(SIBLINGS_HEADER) {
+            self.hear(place, &headers, &answer);
+        }
         Fitness::of(&headers, &answer)
     }
 }

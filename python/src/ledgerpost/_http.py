@@ -26,6 +26,7 @@ TIMEOUT = 12.0
 IDLE_CONNECTIONS = 64
 RUN = "Ledgerpost-Run"
 SIBLINGS = "Ledgerpost-Siblings"
+PROBE = "siblings"
 TLS_ALERT = "\x15\x03"
 
 
@@ -119,13 +120,15 @@ class Http:
                 self.has_connected = True
                 raise
             self.has_connected, self.run = True, response.headers.get(RUN, self.run)
-            if _fitness(response) in (Fitness.AILING, Fitness.FIT):
+            # Only a call that it has served leaves a node without siblings.
+            is_telling = SIBLINGS in response.headers or path != PROBE
+            if is_telling and _fitness(response) in (Fitness.AILING, Fitness.FIT):
                 self._on_siblings(self, response.headers.get(SIBLINGS, "").split())
             return response
 
     def probe(self) -> Fitness:
         try:
-            response = self._exchange("siblings")
+            response = self._exchange(PROBE)
             with translated_errors():
                 decode(response.data, object)
         except LedgerpostError:
