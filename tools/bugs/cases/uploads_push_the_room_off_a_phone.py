@@ -1,0 +1,10 @@
+"""The page works at a phone's size (web.md).
+
+Ada picks 20 files on a slow line. Their rows take the whole screen: the messages get 11 px, and the box to write in lies
+below the screen. Rows of failed uploads stay until each is discarded.
+Cause: `.above` (web/src/rooms/composer.ts, rooms.css) has no greatest height. With --control she picks two.
+"""
+
+from ..drivers.pages import run_steps
+
+run_steps(__file__)
