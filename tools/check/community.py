@@ -97,6 +97,14 @@ class Community:
         self.record.posts[id] = Post(who.account, text, **{"channel": GENERAL, **label})
         return id
 
+    def send_unlawful(self, who: User) -> None:
+        """A node that has heard of the timeout refuses it. If it has not, all must fold it."""
+        try:
+            self.record.unlawful.add(self.send(who))
+        except RuntimeError as error:
+            if "with 403: a moderator has timed you out" not in str(error):
+                raise
+
     def write(self, who: User, draw: random.Random) -> None:
         """A thread's root is the writer's own, so that their node has it. Some are deleted."""
         self.record.lawful.add(who.account)
@@ -115,7 +123,7 @@ class Community:
                 roots.append(self.send(who, channel=channel, **({"via": "bridge"} if act == "via" else {})))
 
     def moderate(self, who: User, trolls: list[User], draw: random.Random) -> None:
-        """Trolls are timed out or banned in turn. One on the old program writes on in a timeout."""
+        """Trolls are timed out or banned in turn. One on the old program tries to write on in a timeout."""
         for turn, troll in enumerate(trolls):
             self.stop_writing.wait(draw.uniform(2, 8))
             self.join(troll)
@@ -128,7 +136,7 @@ class Community:
                 who("time_out", room=self.room, who=troll.account, duration="1h")
                 self.record.timed_out.add(troll.account)
                 if not troll.is_upgraded:
-                    self.record.unlawful.add(self.send(troll))
+                    self.send_unlawful(troll)
             name = f"added-{next(self.numbers)}"
             self.record.channels[who("add_channel", room=self.room, name=name)["channel"]] = name
 

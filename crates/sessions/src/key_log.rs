@@ -34,6 +34,7 @@ use mesh::{Call, Command};
 use parking_lot::Mutex;
 use users::{Lease, Pool, Share};
 
+use super::behind_disk::{BehindDisk, Place};
 use super::clock::{self, RETRY_WINDOW};
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
 use super::lost_keys::LostKeys;
@@ -65,6 +66,7 @@ pub struct Keys {
     producers: Arc<Mutex<Producers>>,
     pub runs: Runs,
     pub lost: LostKeys,
+    pub behind_disk: Arc<BehindDisk>,
     /// For each of those two.
     max_keys: usize,
     /// When the core last refused this node's clock.
@@ -100,7 +102,7 @@ impl Outgoing {
 
 struct Queued {
     entry: Option<[u8; RECORD]>,
-    publish: Option<(Outgoing, (Arc<()>, Lease))>,
+    publish: Option<(Outgoing, (Place, Lease))>,
 }
 
 impl Keys {
@@ -137,6 +139,7 @@ impl Keys {
             producers: Arc::new(producers.into()),
             runs,
             lost: LostKeys::new(None),
+            behind_disk: Arc::default(),
             max_keys: config.max_keys,
             doubted: Mutex::default(),
             queue,
@@ -222,7 +225,7 @@ impl Keys {
 
     /// Passes `publish` on once its key or number, and all before it, is on disk, and then drops `place`. A retry
     /// is logged again, so it needs no knowledge of how the first attempt's write is doing.
-    pub fn publish(&self, publish: Outgoing, place: Arc<()>) -> bool {
+    pub fn publish(&self, publish: Outgoing, place: Place) -> bool {
         let sent_at = publish.record.key().sent_at;
         let entry = publish.key.map(|(key, digest)| encode(key, sent_at, digest));
         self.room.take(publish.record.bytes().len()).is_some_and(|memory| {

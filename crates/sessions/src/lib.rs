@@ -19,6 +19,7 @@
 //! | `config`, `host`, [`json`] | settings, the node around, and the shapes of answers |
 
 mod activity;
+mod behind_disk;
 mod bill;
 mod brake;
 mod charges;

@@ -1,11 +1,13 @@
 //! Finds the messages whose keys were lost with the data folder, or a restore has taken back.
 //!
 //! A key gives its message the salt, so only the time is lost. For as long as such a key may be retried, a
-//! topic takes no unknown key until its history has been read back over that time.
+//! topic takes no unknown key until its history has been read back over that time, or for [`MAX_BYTES`].
 
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use base::{Key, Message, Now, Stamp, Topic, TopicId};
 use client::{Code, Refusal};
@@ -22,6 +24,12 @@ use super::{Service, refused};
 const MAX_ALIKE: usize = 64;
 /// The topics that are read at once, and in all. Further ones are not searched, so no user can stop others' keys.
 const MAX_SEARCHES: (usize, usize) = (64, 1 << 16);
+/// The most bytes that are read of one topic, and of all. They count in the operator's allowance, and in no quota.
+const MAX_BYTES: (usize, usize) = (4 << 20, 16 << 20);
+/// What is read of a topic once all that is spent.
+const LEAST_BYTES: usize = 16 << 10;
+/// About what a message weighs beside its payload.
+const ENVELOPE: usize = 200;
 /// It lies among the keys until a run has outlasted the lost ones.
 const MARK: &str = "lost";
 
@@ -34,11 +42,14 @@ pub struct LostKeys {
     began: Option<Now>,
     searches: Mutex<HashMap<TopicId, Search>>,
     turns: Semaphore,
+    /// What all searches have read, the failed ones too.
+    bytes: AtomicUsize,
 }
 
 impl LostKeys {
     pub fn new(began: Option<Now>) -> Self {
-        Self { began, searches: Mutex::default(), turns: Semaphore::new(MAX_SEARCHES.0) }
+        let turns = Semaphore::new(MAX_SEARCHES.0);
+        Self { began, searches: Mutex::default(), turns, bytes: AtomicUsize::new(0) }
     }
 
     /// For the log in `folder`, of which this start may have found that it `is_lost`.
@@ -91,8 +102,11 @@ impl Service {
         sender: &str,
         payload: &[u8],
     ) -> Result<Vec<Key>, Refusal> {
+        let last =
+            self.keys.lost.searches.lock().get(&topic.id()).and_then(|it| it.borrow().clone());
         let Some(search) = self.search(topic) else { return Ok(Vec::new()) };
-        let sent = search.borrow().clone().ok_or_else(searching)??;
+        // One that has just failed gives its cause.
+        let sent = search.borrow().clone().or(last).ok_or_else(searching)??;
         let alike = sent.get(&(sender.into(), digest(payload))).into_iter().flatten();
         // The key of an older message has lapsed, and now names a new one.
         let oldest = clock::wall_clock() - RETRY_WINDOW;
@@ -102,13 +116,19 @@ impl Service {
     async fn read_sent(&self, topic: Topic, began: Now) -> Result<Arc<Sent>, Refusal> {
         let (mut sent, oldest): (Sent, Stamp) = (Sent::default(), began.wall - RETRY_WINDOW);
         let _turn = self.keys.lost.turns.acquire().await;
-        let mut next = Some(Start::Latest);
-        while let Some(start) = next.filter(|_| !is_over(began)) {
+        let (mut next, mut bytes, all) = (Some(Start::Latest), 0, &self.keys.lost.bytes);
+        while let Some(start) = next.filter(|_| !is_over(began) && bytes < MAX_BYTES.0) {
+            // Each topic has its latest messages read, whatever the others have cost.
+            let is_spent = all.load(Relaxed) >= MAX_BYTES.1;
             let topic = topic.clone();
-            let (limit, max_bytes) = (MAX_PAGE, MAX_PAGE_BYTES / 4);
+            let (limit, max_bytes) =
+                (MAX_PAGE, if is_spent { LEAST_BYTES } else { MAX_PAGE_BYTES / 4 });
             let read = Command::History { topic, start, limit, max_bytes, partial: true };
             let Reply::Page(page) = self.call(read).await? else { return Err(searching()) };
             let page = page.map_err(refused)?;
+            let read: usize = page.messages.iter().map(|it| ENVELOPE + it.payload.len()).sum();
+            bytes += read;
+            all.fetch_add(read, Relaxed);
             // Any majority has a copy of what was acknowledged, and a publish needs no more keepers than that.
             if !page.has_majority() {
                 return Err(searching());
@@ -121,7 +141,7 @@ impl Service {
                 alike.extend((alike.len() < MAX_ALIKE).then_some(own.key));
             }
             let has_reached = page.messages.first().is_some_and(|it| it.key.sent_at < oldest);
-            next = page.older.filter(|_| !has_reached).map(Start::Before);
+            next = page.older.filter(|_| !has_reached && !is_spent).map(Start::Before);
         }
         Ok(sent.into())
     }

@@ -1,5 +1,6 @@
 //! A session's publishes: checked, stamped, signed, sealed and handed to the core.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Now, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal, invalid};
+use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashSet};
 use mesh::Call;
 use users::Kind;
@@ -205,14 +207,22 @@ impl Session {
             self.sign(&mut unsigned);
         }
         let Publishes { signed, behind_disk, .. } = &mut self.publishes;
+        if signed.is_empty() {
+            return;
+        }
         signed.sort_unstable_by_key(|it| it.call.number);
         let first_saved = signed.iter().position(Outgoing::needs_disk).unwrap_or(signed.len());
-        let free = Arc::get_mut(behind_disk).map_or(0, |_| first_saved);
+        let (keys, sender) = (&self.service.keys, FixedState::default().hash_one(&self.user.key));
+        let unsaved = signed[..first_saved].iter().map(|it| it.record.topic());
+        let first_held = keys.behind_disk.first_held(sender, unsaved).unwrap_or(first_saved);
+        let free = Arc::get_mut(behind_disk).map_or(0, |_| first_held);
         if free > 0 {
             self.service.switch.submit(signed.drain(..free).map(Outgoing::command));
         }
-        let keys = &self.service.keys;
-        let queued = signed.drain(..).map(|it| (it.call, keys.publish(it, behind_disk.clone())));
+        let queued = signed.drain(..).map(|it| {
+            let place = keys.behind_disk.enter((sender, it.record.topic()), behind_disk.clone());
+            (it.call, keys.publish(it, place))
+        });
         for (call, _) in queued.filter(|(_, is_queued)| !is_queued).collect::<Vec<_>>() {
             let busy = self.service.shed(Code::Overloaded, "this node's disk is busy; retry");
             self.fail_publish(call.number, busy);

@@ -157,7 +157,11 @@ fn replay(pages: &Connection, file: &mut File, schema: &str) -> Result<Option<Co
     let (mut bytes, synced) = (Vec::new(), header(file, SYNCED_AT)? as usize);
     file.seek(SeekFrom::Start(size))?;
     file.read_to_end(&mut bytes)?;
-    if header(file, FORMAT_AT)? != FORMAT || bytes.is_empty() && synced == 0 {
+    // SQLite cuts a file that has shrunk only after its commit, so a crash can leave old pages there.
+    let has_no_lines = synced == 0
+        && bytes.len().is_multiple_of(number("page_size")? as usize)
+        && bytes.split_inclusive(|byte| *byte == b'\n').next().and_then(parse_line).is_none();
+    if header(file, FORMAT_AT)? != FORMAT || has_no_lines {
         return Ok(None);
     }
     let mut memory = Connection::open_in_memory()?;

@@ -1,6 +1,7 @@
 //! `ledgerpost backup`.
 
 use std::fs::{self, File};
+use std::path::Component::{CurDir, Normal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -47,11 +48,14 @@ pub async fn run(Args { folder, target }: Args) -> Result<()> {
         }
     }
     let (home, mut is_apart) = (config.home.join(".").canonicalize()?, false);
-    for path in named_files(&config).map(|it| config.resolve(it)) {
-        if durable::unless_absent(&path, path.metadata())?.is_none() {
+    for named in named_files(&config) {
+        let path = config.resolve(named);
+        // A start makes that one again.
+        if *named == config.api.token_file && !durable::exists(&path)? {
             continue;
         }
-        let place = place_of(&path, &home)?;
+        let is_inside = named.components().all(|it| matches!(it, Normal(_) | CurDir));
+        let place = if is_inside { named.clone() } else { place_of(&path, &home)? };
         let to = draft.path().join(&place);
         if !to.exists() {
             durable::create_folder(durable::folder_of(&to))?;
@@ -94,11 +98,12 @@ fn named_files(config: &Config) -> impl Iterator<Item = &PathBuf> {
     required.chain(optional.into_iter().flatten())
 }
 
-/// Where a backup of `home` keeps a file. One from outside is under its whole path, since two may have one name.
+/// Where a backup of `home` keeps a file that the config names from above. One from outside is under its whole path, since two may have one name.
 /// A link to it keeps its own name, which is the one that the config knows.
 fn place_of(path: &Path, home: &Path) -> Result<PathBuf> {
     let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
-    let whole = durable::folder_of(path).canonicalize()?.join(name);
+    let folder = durable::folder_of(path).canonicalize();
+    let whole = folder.with_context(|| format!("cannot find {}", path.display()))?.join(name);
     Ok(match whole.strip_prefix(home) {
         Ok(inside) => inside.to_owned(),
         Err(_) => Path::new(ELSEWHERE).join(whole.strip_prefix("/")?),

@@ -127,7 +127,8 @@ impl InvitationFile {
         // The file is replaced at each save, so the lock is on its folder.
         let _lock = lock_folder(durable::folder_of(&path))?;
         let (mut file, owner) = (Self::read(&path)?, path.metadata()?);
-        match file.doubt(&path)? {
+        let doubt = file.doubt(&path)?;
+        match doubt {
             Some(doubt) if !has_other_count => bail!(doubt),
             Some(_) => eprintln!(
                 "warning: {} has no notes of its uses, so this may give out serials again",
@@ -140,6 +141,10 @@ impl InvitationFile {
         write_json(&path, &file)
             .context("an invitation counts its uses, so it must be writable")?;
         give_to(&path, &owner)?;
+        // A new folder of notes would pass the file off as the latest copy.
+        if doubt.is_some() {
+            return Ok(result);
+        }
         let Self { invitation, mut invitees, .. } = file;
         invitees.retain(|name, _| !earlier.contains_key(name));
         let note =

@@ -17,8 +17,15 @@ use crate::{Config, Token, User, legacy};
 pub const UNSET: &str = "no command has set the admin token that this node's files have; \
     run `ledgerpost admin-token` on its machine";
 const REPLACED: &str = "that admin token was replaced once, and stays revoked; set a new one with `ledgerpost admin-token`";
+const REPLACED_IN_CONFIG: &str = "api.token was replaced once, and stays revoked; \
+    put a new one there, and run `ledgerpost admin-token --keep`";
 
 impl Config {
+    /// What to tell the operator whose token was replaced.
+    fn replaced(&self) -> &'static str {
+        if self.token.is_some() { REPLACED_IN_CONFIG } else { REPLACED }
+    }
+
     /// The admin token, from the config or its file. Creates that file if it is missing.
     pub fn admin_token(&self, home: &Path) -> Result<Token> {
         let path = home.join(&self.token_file);
@@ -90,7 +97,7 @@ pub fn set_admin_token(
         (old.ok(), config.renew_token(home)?)
     };
     check_owner(&replica.log, new)?;
-    ensure!(!is_replaced(&replica.log, node, new), REPLACED);
+    ensure!(!is_replaced(&replica.log, node, new), config.replaced());
     ensure!(
         keep || latest(&replica.log, node).is_some_and(|it| it != new) || config.token.is_none(),
         "nothing was replaced, since api.token sets the admin token; put a new one there, and add --keep"
@@ -110,7 +117,7 @@ pub fn check(config: &Config, log: &Log, node: NodeId, token: Id) -> Result<()> 
     let is_taken =
         live(log, &config.admin_name).next().is_some() && log.all_siblings().next().is_none();
     ensure!(!is_taken, "api.admin_name is also a user's name; choose another");
-    ensure!(config.token.is_none() || !is_replaced(log, node, token), "api.token: {REPLACED}");
+    ensure!(config.token.is_none() || !is_replaced(log, node, token), REPLACED_IN_CONFIG);
     check_owner(log, token)
 }
 
@@ -154,6 +161,7 @@ impl State {
             let token = AdminToken { since: Stamp(0), hash: self.admin_hash };
             self.replica.add(&Record::Admin { node: self.node, token });
         } else if is_fresh {
+            self.store.remedy.is_due |= latest(&self.replica.log, self.node).is_some();
             self.set_admin_token(None, self.admin_hash);
         }
     }
@@ -211,7 +219,7 @@ impl Users {
         })?;
         check_owner(&state.replica.log, new)?;
         if state.is_replaced(new) {
-            ensure!(config.token.is_none(), "api.token: {REPLACED}");
+            ensure!(config.token.is_none(), REPLACED_IN_CONFIG);
             new = config.renew_token(home)?;
         }
         if new != old {
@@ -263,7 +271,10 @@ impl Users {
         let new = User::new(&admin(&old.name), token, old.usage.clone(), &state.config, shared);
         self.metrics_token.follow(holds.then_some(token));
         if !holds {
-            tracing::error!("{}", if state.is_admin_unset() { UNSET } else { REPLACED });
+            tracing::error!(
+                "{}",
+                if state.is_admin_unset() { UNSET } else { state.config.replaced() }
+            );
             new.revoke();
         }
         let mut all = self.by_token_hash.write();
