@@ -569,7 +569,7 @@ mod tests {
                     is_numbered: false,
                     was_tried: false,
                 },
-                Arc::default(),
+                keys.behind_disk.enter((0, record.topic()), Arc::default()),
             )
         };
         let fitting = users::bytes(config.users.max_in_flight).div_ceil(record.bytes().len());

@@ -32,8 +32,11 @@ def pages(file: Path) -> int:
 with OperatedNetwork(BINARY if MOVE else last_release()) as net:
     stores = net.stores()
     home = relay(net, "home")
-    people = each(lambda n: Person(home, f"user{n}"), range(60), threads=4)
+    people = each(lambda n: Person(home, f"user{n}", rate=1000), range(60), threads=4)
     rooms = each(lambda it: it.do("create", name=it.name)["room"], people, threads=4)
+    # Rooms that were left give the file free pages.
+    for room in [people[2].do("create", name=f"brief{n}", kind="public")["room"] for n in range(40)]:
+        people[2].do("leave", room=room)
     people[0].do("send", room=rooms[0], text="hello")
     export = people[1].do("export")["account"] if MOVE else ""
     home.stop()
