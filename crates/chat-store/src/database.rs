@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rooms::Saved;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, ffi};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Statement, StatementStatus, ffi};
 
 use failures::explained;
 pub use plain::back_up;
@@ -33,6 +33,7 @@ pub struct Database {
     /// Its open transaction only [reads](Self::begin_reads).
     is_reading: Cell<bool>,
     syncs: Cell<u64>,
+    steps: Cell<u64>,
     /// That of the last transaction, if it has a [log](wal).
     serial: Cell<Option<i32>>,
     /// Of what each row is that could not be decoded.
@@ -143,8 +144,19 @@ impl Database {
 
     fn new(path: &Path, connection: Connection) -> Self {
         let (is_plain, writes, is_reading, syncs, serial, damage, deferred) = Default::default();
-        let path = path.into();
-        Self { path, connection, is_plain, writes, is_reading, syncs, serial, damage, deferred }
+        let (path, steps) = (path.into(), Cell::new(0));
+        Self {
+            path,
+            connection,
+            is_plain,
+            writes,
+            is_reading,
+            syncs,
+            steps,
+            serial,
+            damage,
+            deferred,
+        }
     }
 
     /// Names the file in any error.
@@ -228,7 +240,7 @@ impl Database {
         if self.connection.is_autocommit() {
             self.connection.execute_batch(&format!("BEGIN; {}", self.next_stamp()))?;
         }
-        Ok(self.connection.prepare_cached(sql)?.execute(params)?)
+        self.run(sql, |statement| Ok(statement.execute(params)?))
     }
 
     fn next_stamp(&self) -> String {
@@ -321,6 +333,19 @@ impl Database {
         self.syncs.get()
     }
 
+    /// How many instructions SQLite has run for its statements. Unlike their time, that is the same on any machine.
+    pub fn steps(&self) -> u64 {
+        self.steps.get()
+    }
+
+    fn run<T>(&self, sql: &str, work: impl FnOnce(&mut Statement) -> Result<T>) -> Result<T> {
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let result = work(&mut statement);
+        let steps = statement.reset_status(StatementStatus::VmStep).cast_unsigned();
+        self.steps.update(|it| it + u64::from(steps));
+        result
+    }
+
     /// Gives each row to `visit`, for as long as that returns true.
     pub fn scan(
         &self,
@@ -329,12 +354,13 @@ impl Database {
         mut visit: impl FnMut(&Row) -> Result<bool>,
     ) -> Result<()> {
         self.naming(|| {
-            let mut statement = self.connection.prepare_cached(sql)?;
-            let mut rows = statement.query(params)?;
-            while let Some(row) = rows.next()?
-                && visit(row)?
-            {}
-            Ok(())
+            self.run(sql, |statement| {
+                let mut rows = statement.query(params)?;
+                while let Some(row) = rows.next()?
+                    && visit(row)?
+                {}
+                Ok(())
+            })
         })
     }
 
@@ -345,9 +371,7 @@ impl Database {
         params: impl Params,
         read: impl Fn(&Row) -> Result<T>,
     ) -> Result<Option<T>> {
-        self.naming(|| {
-            self.connection.prepare_cached(sql)?.query_and_then(params, read)?.next().transpose()
-        })
+        self.naming(|| self.run(sql, |it| it.query_and_then(params, read)?.next().transpose()))
     }
 
     pub fn all<T>(
@@ -356,7 +380,7 @@ impl Database {
         params: impl Params,
         read: impl Fn(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
-        self.naming(|| self.connection.prepare_cached(sql)?.query_and_then(params, read)?.collect())
+        self.naming(|| self.run(sql, |it| it.query_and_then(params, read)?.collect()))
     }
 
     /// Fills `start` from a longer value. A query would load all of that.

@@ -25,6 +25,6 @@ mod person;
 mod town;
 pub mod trial;
 
-pub use machine::{Failure, File, Snapshot};
+pub use machine::{Failure, File, Snapshot, Work};
 pub use person::{Person, code, each, text};
 pub use town::Town;

@@ -45,6 +45,13 @@ pub enum Failure {
     Disk,
 }
 
+/// The [work](Engine::steps) of a node's engine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    pub total: u64,
+    pub largest_round: u64,
+}
+
 /// A call whose answer has yet to leave.
 struct Asked {
     from_engine: oneshot::Receiver<Answer>,
@@ -76,6 +83,7 @@ pub struct Machine {
     rng: Rng,
     process: Option<Process>,
     runs: u64,
+    pub work: Work,
     pub failure: Option<Failure>,
     /// What a power cut would leave of `rooms.db`.
     synced: Option<Snapshot>,
@@ -97,6 +105,7 @@ impl Machine {
             rng,
             process,
             runs,
+            work: Work::default(),
             failure,
             synced,
         }
@@ -194,7 +203,7 @@ impl Machine {
         let before = (self.failure == Some(Failure::BetweenCommits))
             .then(|| [File::Accounts, File::Rooms].map(|it| self.snapshot(it)));
         let process = self.process.as_mut().expect("it has just been seen");
-        let has_synced = match process.round(&self.folder, &self.users) {
+        let has_synced = match process.round(&self.folder, &self.users, &mut self.work) {
             Ok(has_synced) => has_synced,
             Err(_) if self.failure == Some(Failure::Disk) => return self.start(world),
             Err(error) => panic!("the engine fails: {error:#}"),
@@ -262,7 +271,7 @@ impl Process {
     }
 
     /// Returns whether it has synced `rooms.db`.
-    fn round(&mut self, folder: &Path, users: &Users) -> anyhow::Result<bool> {
+    fn round(&mut self, folder: &Path, users: &Users, work: &mut Work) -> anyhow::Result<bool> {
         if self.engine.is_none()
             && let Some((OPENING, Reply::Membership(membership))) = self.replies.pop()
         {
@@ -270,9 +279,12 @@ impl Process {
             self.engine = Some(Engine::open(self.host.clone(), *membership, &setup)?);
         }
         let Some(engine) = &mut self.engine else { return Ok(false) };
-        let syncs = engine.syncs();
+        let (syncs, steps) = (engine.syncs(), engine.steps());
         self.replies.drain(..).for_each(|(number, reply)| engine.take_reply(number, reply));
         self.errands.drain(..).for_each(|errand| engine.take_errand(errand));
-        engine.round().map(|()| engine.syncs() > syncs)
+        engine.round()?;
+        work.total += engine.steps() - steps;
+        work.largest_round = work.largest_round.max(engine.steps() - steps);
+        Ok(engine.syncs() > syncs)
     }
 }

@@ -17,7 +17,7 @@ use serde_json::json;
 use sim::{Node, Settings, World};
 use tempfile::TempDir;
 
-use crate::machine::{Failure, File, Machine, Snapshot};
+use crate::machine::{Failure, File, Machine, Snapshot, Work};
 use crate::person::{Person, text};
 
 const STEP: Duration = Duration::from_millis(2);
@@ -176,6 +176,16 @@ impl Town {
         changes.await;
         self.sleep(Duration::from_secs(1)).await;
         self.machine(node).free_idle_streams();
+    }
+
+    /// What the node's engine has done since this was last asked.
+    pub fn take_work(&self, node: Node) -> Work {
+        std::mem::take(&mut self.machine(node).work)
+    }
+
+    /// From the node's next start, each look at its clock takes up to so long, so its rounds have few turns.
+    pub fn slow_down(&self, node: Node, look: Duration) {
+        self.machine(node).slowness = look.as_micros() as u64;
     }
 
     pub fn is_down(&self, node: Node) -> bool {

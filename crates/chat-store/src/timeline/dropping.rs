@@ -28,7 +28,7 @@ impl Timeline {
         (room.dropped, room.end, room.time) =
             (room.dropped.max(room.end), Position::ZERO, Stamp(0));
         (room.has_history, room.is_inherited) = (false, false);
-        room.revision += 1;
+        self.revise_all(id);
         self.forgotten.insert(old);
         self.rewrite(id);
         self.unplaced.remove(&id);

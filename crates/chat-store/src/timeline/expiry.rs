@@ -61,8 +61,11 @@ impl Timeline {
         let values = (key, through, after.0, after.1, except);
         let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
         self.rewrite(id);
-        self.room_mut(id)?.revision += self.words()?.write(&words, values)? as u64;
-        self.erasing.is_logged |= self.database.write(&format!("DELETE {posts}"), values)? > 0;
+        self.words()?.write(&words, values)?;
+        if self.database.write(&format!("DELETE {posts}"), values)? > 0 {
+            self.erasing.is_logged = true;
+            self.revise_all(id);
+        }
         self.forget_digests(id, Stamp(0)..=Stamp((through + 1).cast_unsigned()));
         if let Some(last) = seen.get(A_PART - 1) {
             self.expiring.insert(id, *last);

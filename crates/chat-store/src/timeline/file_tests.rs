@@ -197,7 +197,7 @@ fn labels_that_an_earlier_release_has_kept_without_reading_them_count_after_the_
         Part::Thread(root),
     ];
     assert_eq!(
-        parts.map(|it| timeline.count_in(ROOM, it, Position::ZERO, &[], 9).unwrap()),
+        parts.map(|it| timeline.count(ROOM, it, Position::ZERO, &[], 9).unwrap()),
         [2, 1, 1, 1]
     );
     assert!(timeline.has_threads(ROOM));

@@ -12,7 +12,6 @@ use rooms::text::{self, Mention};
 use rooms::{AccountId, ChannelId, Position, RecordId, RoomId};
 
 use super::reading::place;
-use super::recent::Post;
 use super::{COLUMNS, Database, Kept, Timeline, integer, kept, number};
 
 /// A shorter word is not taken for the start of others.
@@ -107,16 +106,22 @@ impl Timeline {
         self.database.flush().map(|()| &self.database)
     }
 
-    /// Makes the index agree with a message that has its position.
+    /// Makes the index and the counts agree with a message that has had its position.
     pub(super) fn index(&mut self, kept: &Kept) -> Result<()> {
-        if !kept.is_shown {
+        let mentions = if kept.is_shown {
+            self.index_text(kept, &self.text(kept)?.0.unwrap_or_default())?
+        } else {
             let position = kept.position.map(integer);
-            return self.words()?.write("DELETE FROM words WHERE rowid = ?", [position]).map(drop);
+            self.words()?.write("DELETE FROM words WHERE rowid = ?", [position])?;
+            BTreeSet::new()
+        };
+        if kept.is_placed() {
+            self.revise(kept, mentions);
         }
-        self.index_text(kept, &self.text(kept)?.0.unwrap_or_default()).map(drop)
+        Ok(())
     }
 
-    /// The same for a shown one that has this `text`. Returns its mentions.
+    /// Indexes a shown one that has this `text`. Returns its mentions.
     pub(super) fn index_text(&mut self, kept: &Kept, text: &str) -> Result<BTreeSet<Mention>> {
         if text.len() > SHORT {
             self.indexing.long += text.len();
@@ -141,7 +146,7 @@ impl Timeline {
         if next.len() < 2 {
             self.unindexed.remove(&room);
             // After an upgrade its mentions may be others.
-            self.rooms.entry(room).and_modify(|it| it.revision += 1);
+            self.revise_all(room);
         }
         let Some(&position) = next.first() else { return Ok(true) };
         let sql = "DELETE FROM unindexed WHERE room = ? AND position = ?";
@@ -210,23 +215,7 @@ impl Timeline {
         mut take: impl FnMut(Position, AccountId) -> bool,
     ) -> Result<()> {
         if query.phrases.is_empty() && query.author.is_none() {
-            let Some(all) = self.recent_from(room, positions.start) else {
-                return self.walk_mentions(room, query, positions, take);
-            };
-            for (position, Post { kept, mentions, .. }) in
-                all.rev().filter(|it| it.0 < positions.end)
-            {
-                let post = &kept.message.post;
-                let is_match = mentions
-                    .iter()
-                    .filter_map(|it| query.mentions.get(it))
-                    .any(|it| it.contains(&position))
-                    && query.channel.is_none_or(|it| it == post.body.label.channel);
-                if is_match && !take(position, post.author) {
-                    break;
-                }
-            }
-            return Ok(());
+            return self.walk_mentions(room, query, positions, |at, author, _| take(at, author));
         }
         self.database.flush()?;
         let sql = "SELECT position, author FROM words CROSS JOIN posts INDEXED BY in_order

@@ -23,6 +23,15 @@ pub enum Part {
     Thread(RecordId),
 }
 
+/// A message, shown or not, where it stands in its room.
+pub struct Place {
+    pub position: Position,
+    pub id: RecordId,
+    pub author: AccountId,
+    pub channel: ChannelId,
+    pub is_shown: bool,
+}
+
 impl Part {
     /// Its shown messages in the room `?1`, and the value of `?2`.
     fn source(self) -> (String, Value) {
@@ -113,49 +122,27 @@ impl Timeline {
         self.rows(room).scan(&sql, values, |row| place(row).map(|(at, author)| take(at, author)))
     }
 
-    /// Gives `take` each shown message after a position, with its author and its channel, while it returns true.
-    pub fn walk_channels(
+    /// Gives `take` each message that has a place after a position, in their order, while it returns true.
+    pub fn walk_places(
         &self,
         room: RoomId,
         after: Position,
-        mut take: impl FnMut(Position, AccountId, ChannelId) -> bool,
+        mut take: impl FnMut(Place) -> bool,
     ) -> Result<()> {
-        if let Some(all) = self.recent_from(room, after + 1) {
-            let mut all = all.map(|(position, it)| (position, &it.kept.message.post));
-            all.all(|(position, it)| take(position, it.author, it.body.label.channel));
-            return Ok(());
-        }
-        let sql = "SELECT position, author, ifnull(channel, 0) FROM posts INDEXED BY in_order
-            WHERE room = ? AND position > ? AND shown = 1 AND target IS NULL ORDER BY position";
-        self.rows(room).scan(sql, (self.room(room).key, integer(after)), |row| {
-            let (position, author) = place(row)?;
-            Ok(take(position, author, ChannelId(row.get(2)?)))
+        // No index of positions has the hidden ones, but each stands at its time or is displaced.
+        let columns = "author, ifnull(channel, 0), shown, id FROM posts";
+        let sql = format!(
+            "SELECT sent_at, {columns} INDEXED BY by_time
+                WHERE room = ?1 AND sent_at > ?2 AND +position = sent_at AND target IS NULL
+            UNION ALL SELECT position, {columns} INDEXED BY displaced
+                WHERE room = ?1 AND position > ?2 AND position > sent_at AND target IS NULL
+            ORDER BY 1"
+        );
+        self.rows(room).scan(&sql, (self.room(room).key, integer(after)), |row| {
+            let ((position, author), channel) = (place(row)?, ChannelId(row.get(2)?));
+            let (is_shown, id) = (row.get(3)?, RecordId(MessageId(row.get(4)?)));
+            Ok(take(Place { position, id, author, channel, is_shown }))
         })
-    }
-
-    /// As [`count`](Self::count), in a `part` of the room.
-    pub fn count_in(
-        &self,
-        room: RoomId,
-        part: Part,
-        after: Position,
-        except: &[AccountId],
-        most: u32,
-    ) -> Result<u32> {
-        if let (Part::Channel(channel), Some(all)) = (part, self.recent_from(room, after + 1)) {
-            let all = all.map(|it| &it.1.kept.message.post);
-            let others =
-                all.filter(|it| it.body.label.channel == channel && !except.contains(&it.author));
-            return Ok(others.take(most as usize).count() as u32);
-        }
-        let mut count = 0;
-        if most > 0 {
-            self.walk_in(room, part, after + 1..Position::MAX, Direction::Newer, |_, author| {
-                count += u32::from(!except.contains(&author));
-                count < most
-            })?;
-        }
-        Ok(count)
     }
 
     pub fn has_threads(&self, room: RoomId) -> bool {

@@ -5,12 +5,13 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use rooms::{AccountId, Position, RoomId};
+use rooms::{AccountId, ChannelId, Position, RoomId};
 use rusqlite::params_from_iter;
 use rusqlite::types::Value;
 
 use super::index::mention;
 use super::reading::place;
+use super::recent::Post;
 use super::{Database, Query, Timeline, integer};
 
 /// A file of an earlier release has them only in its index.
@@ -45,14 +46,30 @@ impl Timeline {
         terms.iter().try_for_each(|term| self.database.write(sql, (integer(at), term)).map(drop))
     }
 
-    /// A [search](Self::search) for nothing but mentions, in any channel or in one.
-    pub(super) fn walk_mentions(
+    /// A [search](Self::search) for nothing but mentions, in any channel or in one. It gives the channel of each too.
+    pub fn walk_mentions(
         &self,
         room: RoomId,
         query: &Query,
         positions: Range<Position>,
-        mut take: impl FnMut(Position, AccountId) -> bool,
+        mut take: impl FnMut(Position, AccountId, ChannelId) -> bool,
     ) -> Result<()> {
+        if let Some(all) = self.recent_from(room, positions.start) {
+            for (position, Post { kept, mentions, .. }) in
+                all.rev().filter(|it| it.0 < positions.end)
+            {
+                let post = &kept.message.post;
+                let is_match = mentions
+                    .iter()
+                    .filter_map(|it| query.mentions.get(it))
+                    .any(|it| it.contains(&position))
+                    && query.channel.is_none_or(|it| it == post.body.label.channel);
+                if is_match && !take(position, post.author, post.body.label.channel) {
+                    break;
+                }
+            }
+            return Ok(());
+        }
         let key = self.room(room).key;
         let (mut parts, mut values) =
             (Vec::new(), vec![Value::from(key), query.channel.map(|it| it.0).into()]);
@@ -60,14 +77,16 @@ impl Timeline {
             let (start, end) = (counts.start.max(positions.start), counts.end.min(positions.end));
             values.extend([mention(key, alias).into(), integer(start).into(), integer(end).into()]);
             parts.push(
-                "SELECT it.position, author FROM mentions it INDEXED BY by_term CROSS JOIN posts INDEXED BY in_order
+                "SELECT it.position, author, ifnull(channel, 0)
+                FROM mentions it INDEXED BY by_term CROSS JOIN posts INDEXED BY in_order
                 WHERE room = ?1 AND posts.position = it.position AND shown = 1 AND target IS NULL
                     AND ifnull(?2 = ifnull(channel, 0), 1) AND term = ? AND it.position >= ? AND it.position < ?",
             );
         }
         let (sql, mut last) = (parts.join(" UNION ALL ") + " ORDER BY 1 DESC", None);
         self.rows(room).scan(&sql, params_from_iter(values), |row| {
-            place(row).map(|(at, author)| last.replace(at) == Some(at) || take(at, author))
+            let (at, author) = place(row)?;
+            Ok(last.replace(at) == Some(at) || take(at, author, ChannelId(row.get(2)?)))
         })
     }
 }
@@ -103,7 +122,7 @@ mod tests {
         let found = |timeline: &Timeline| {
             let aliases = ["ada", "bob"].map(|it| (Mention::Name(it.into()), ALWAYS));
             let (query, mut ids) = (Query::mentioning(aliases.into()), Vec::new());
-            let take = |at, _| {
+            let take = |at, _, _| {
                 ids.push(timeline.at(ROOM, at).unwrap().message.post.id);
                 true
             };

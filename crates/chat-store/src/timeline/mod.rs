@@ -13,6 +13,7 @@
 
 mod amendments;
 mod arrivals;
+mod census;
 mod dropping;
 mod erasing;
 mod expiry;
@@ -29,6 +30,7 @@ mod rows;
 mod sends;
 mod writing;
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
@@ -42,8 +44,9 @@ use rooms::{Account, Message, Number, Position, RecordId, RoomId};
 use rusqlite::Row;
 
 pub use amendments::Outlived;
+pub use census::Revision;
 pub use index::{ALWAYS, Aliases, Query};
-pub use labels::Part;
+pub use labels::{Part, Place};
 pub use lookup::{Lookup, Places};
 pub use reading::{Direction, Reactions};
 pub use rows::Damaged;
@@ -174,6 +177,7 @@ pub struct Timeline {
     seed: u64,
     rooms: HashMap<RoomId, Room, base::Hasher>,
     recent: recent::Recent,
+    census: RefCell<census::Census>,
     unsaved: BTreeSet<RoomId>,
     digests: HashMap<RoomId, marks::Digests>,
     arrivals: arrivals::Arrivals,
@@ -351,6 +355,7 @@ impl Timeline {
             seed: 0,
             rooms: HashMap::default(),
             recent: recent::Recent::default(),
+            census: RefCell::default(),
             unsaved: BTreeSet::new(),
             digests: HashMap::new(),
             arrivals: arrivals::Arrivals::default(),

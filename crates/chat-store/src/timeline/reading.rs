@@ -105,30 +105,6 @@ impl Timeline {
         self.rows(room).scan(&sql, range, |row| place(row).map(|(at, author)| take(at, author)))
     }
 
-    /// How many shown messages lie after a position and are by none of `except`, up to `most`.
-    pub fn count(
-        &self,
-        room: RoomId,
-        after: Position,
-        except: &[AccountId],
-        most: u32,
-    ) -> Result<u32> {
-        if let Some(all) = self.recent_from(room, after + 1) {
-            let others = all.filter(|it| !except.contains(&it.1.kept.message.post.author));
-            return Ok(others.take(most as usize).count() as u32);
-        }
-        let condition = match except {
-            [_] => "author != unhex(?3 ->> 0)",
-            _ => "author NOT IN (SELECT unhex(value) FROM json_each(?3))",
-        };
-        let sql = format!(
-            "SELECT count(*) FROM (SELECT 1 FROM posts INDEXED BY in_order
-                WHERE room = ?1 AND position > ?2 AND shown = 1 AND target IS NULL AND {condition} LIMIT ?4)"
-        );
-        let values = (self.room(room).key, integer(after), serde_json::to_string(except)?, most);
-        Ok(self.rows(room).one(&sql, values, |row| Ok(row.get(0)?))?.unwrap_or(0))
-    }
-
     /// The first `most` numbers above `after` and up to `through`, each with its [row](Self::row).
     pub fn since(
         &self,

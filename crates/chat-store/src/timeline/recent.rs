@@ -230,7 +230,7 @@ mod tests {
     use rooms::{Message, Scope};
 
     use super::super::tests::{HOUR, ROOM, edit, open, post, shown_if};
-    use super::super::{ALWAYS, FILE, Query};
+    use super::super::{ALWAYS, FILE, Part, Query};
     use super::*;
 
     /// What each read gives that memory can answer.
@@ -277,7 +277,11 @@ mod tests {
         };
         timeline.search(ROOM, &query, after + 1..Position::MAX, take).unwrap();
         assert!(found.is_empty() || timeline.may_mention(ROOM, after));
-        let count = timeline.count(ROOM, after, &[sent[0].post.author], 7).unwrap();
+        let count = timeline.count(ROOM, Part::Whole, after, &[sent[0].post.author], 7).unwrap();
+        let general = Part::Channel(rooms::ChannelId::GENERAL);
+        let count = [(after, 7), (Position::ZERO, 20)].map(|(after, most)| {
+            (count, timeline.count(ROOM, general, after, &[sent[0].post.author], most).unwrap())
+        });
         let digests = timeline.mark(ROOM, after, AccountId(NodeId([9; 32]))).unwrap().digests;
         all.push(format!("{:?}", (news, found, count, digests)));
         all
@@ -335,8 +339,10 @@ mod tests {
                 let remembered = answers(&mut timeline, &sent, cursor, after);
                 let memory =
                     (std::mem::take(&mut timeline.recent), std::mem::take(&mut timeline.digests));
+                let census = timeline.census.take();
                 assert_eq!(remembered, answers(&mut timeline, &sent, cursor, after), "seed {seed}");
                 (timeline.recent, timeline.digests) = memory;
+                timeline.census.replace(census);
             }
             assert!(hits > 30, "memory has answered only {hits} times");
             timeline.commit().unwrap();

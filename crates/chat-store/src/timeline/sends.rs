@@ -286,7 +286,8 @@ impl Timeline {
         let sql = "UPDATE posts INDEXED BY by_thread SET thread = ?3
             WHERE room = ?1 AND thread = ?2 AND shown = 1 AND target IS NULL";
         self.database.write(sql, values)?;
-        self.room_mut(room).map(|it| it.revision += 1)
+        self.revise_all(room);
+        Ok(())
     }
 }
 

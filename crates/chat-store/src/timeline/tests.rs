@@ -152,7 +152,7 @@ fn unread_elsewhere(late: &[Message], hours: u32) -> u32 {
     late.iter().for_each(|it| new.keep(ROOM, it.clone(), true, false).unwrap());
     new.expire(ROOM, NOW - hours * HOUR, &[].into()).unwrap();
     let mark = old.mark(ROOM, old.room(ROOM).end, reader).unwrap();
-    new.count(ROOM, new.locate(ROOM, &mark, reader).unwrap(), &[reader], 999).unwrap()
+    new.count(ROOM, Part::Whole, new.locate(ROOM, &mark, reader).unwrap(), &[reader], 999).unwrap()
 }
 
 #[test]

@@ -8,7 +8,7 @@ use base::Stamp;
 use rooms::record::{Amendment, Content, Ids};
 use rooms::{AccountId, Message, Number, Position, RecordId, RoomId, text};
 
-use super::{AWAITED, Kept, LATEST, Room, Timeline, integer, scatter, unsigned};
+use super::{AWAITED, Kept, LATEST, Part, Room, Timeline, integer, scatter, unsigned};
 
 /// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
 const LATE: Duration = Duration::from_secs(10);
@@ -164,8 +164,8 @@ impl Timeline {
         }
         let Some(first) = places.iter().map(|it| it.0).min() else { return Ok(places) };
         let count = places.len() as u32;
-        if self.count(id, first - 1, &[], count + 1)? > count {
-            self.room_mut(id)?.revision += 1;
+        if self.count(id, Part::Whole, first - 1, &[], count + 1)? > count {
+            self.revise_all(id);
             for (position, _) in places.drain(..) {
                 let sql = "UPDATE posts SET position = NULL, number = NULL WHERE position = ?";
                 self.database.write(sql, [integer(position)])?;
@@ -268,6 +268,7 @@ impl Timeline {
         let lowest = floor.max(room.end.max(room.dropped) + 1);
         kept.position = Some(self.take_position(kept.room, lowest, sent_at)?);
         (kept.is_late, kept.number) = (sent_at + LATE < room.time, self.number_in(kept.room)?);
+        self.enlist(kept);
         Ok(())
     }
 
@@ -295,7 +296,6 @@ impl Timeline {
             self.unplaced.insert(kept.room);
             return Ok(false);
         }
-        self.room_mut(kept.room)?.revision += 1;
         self.index(kept).map(|()| true)
     }
 

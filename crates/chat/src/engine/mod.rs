@@ -221,6 +221,11 @@ impl Engine {
         self.model.messages.timeline.database.syncs()
     }
 
+    /// The [work](chat_store::Database::steps) that it has had done in `rooms.db`.
+    pub fn steps(&self) -> u64 {
+        self.model.messages.timeline.database.steps()
+    }
+
     fn view<'a>(&'a self, asker: &'a Asker) -> View<'a> {
         View::new(&self.model, asker)
     }

@@ -4,18 +4,18 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use base::Hasher;
-use chat_store::timeline::Query;
+use chat_store::timeline::{Part, Query};
 use rooms::{AccountId, Number, Position, RoomId};
 
-use super::channels::{Calls, Tallies};
-use crate::answer::{MAX_UNREAD, RoomUnread, Unread};
+use super::mentions::{Named, Verdicts};
+use crate::answer::{ChannelUnread, MAX_UNREAD, RoomUnread, Unread};
 use crate::view::View;
 
 #[derive(Default)]
 pub struct Counts {
     accounts: HashMap<AccountId, Own, Hasher>,
-    communities: HashMap<AccountId, HashMap<RoomId, Tallies>>,
-    calls: HashMap<RoomId, Calls>,
+    named: HashMap<AccountId, HashMap<RoomId, Named>>,
+    verdicts: HashMap<RoomId, Verdicts>,
 }
 
 #[derive(Default)]
@@ -43,16 +43,24 @@ impl Counts {
 
     /// A community's counts are the sums of its channels'.
     pub fn by_channel(&mut self, view: View, id: RoomId) -> Result<RoomUnread> {
-        let Some((room, _)) = view.community(id) else {
+        let Some((room, community)) = view.community(id) else {
             return Ok(RoomUnread {
                 room: id,
                 counts: self.count_whole(view, id)?,
                 channels: Vec::new(),
             });
         };
-        let tallies =
-            self.communities.entry(view.asker.account).or_default().entry(id).or_default();
-        let channels = tallies.count(view, room, self.calls.entry(id).or_default())?;
+        let (verdicts, except) = (self.verdicts.entry(id).or_default(), uncounted(view));
+        let named = self.named.entry(view.asker.account).or_default().entry(id).or_default();
+        verdicts.update(view, room)?;
+        named.update(view, room, verdicts, &except)?;
+        let mut channels = Vec::new();
+        for channel in community.channels().map(|it| it.id) {
+            let (part, read) = (Part::Channel(channel), view.mark(id, channel));
+            let unread = view.timeline.count(id, part, read, &except, MAX_UNREAD)?;
+            let mentions = named.count(verdicts, channel, read, &except);
+            channels.push(ChannelUnread { id: channel, counts: Unread { read, unread, mentions } });
+        }
         let sum =
             |of: fn(Unread) -> u32| MAX_UNREAD.min(channels.iter().map(|it| of(it.counts)).sum());
         let (unread, mentions) = (sum(|it| it.unread), sum(|it| it.mentions));
@@ -73,9 +81,8 @@ impl Counts {
                 false => (none, none.read),
             };
         if counted < room.end {
-            let except: Vec<_> = account.ignored.iter().copied().chain([me]).collect();
-            counts.unread +=
-                view.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
+            let (except, most) = (uncounted(view), MAX_UNREAD - counts.unread);
+            counts.unread += view.timeline.count(id, Part::Whole, counted, &except, most)?;
             if counts.mentions < MAX_UNREAD && view.timeline.may_mention(id, counted) {
                 let query = Query::mentioning(view.aliases().as_ref().clone());
                 view.timeline.search(id, &query, counted + 1..Position::MAX, |_, author| {
@@ -102,16 +109,22 @@ impl Counts {
 
     /// The node has dropped it.
     pub fn forget_room(&mut self, room: RoomId) {
-        self.calls.remove(&room);
+        self.verdicts.remove(&room);
     }
 
     /// The account has changed, and may ignore other people or have other names.
     pub fn forget(&mut self, account: AccountId) {
         self.accounts.remove(&account);
-        self.communities.remove(&account);
+        self.named.remove(&account);
     }
 
     fn tally(&mut self, account: AccountId, room: RoomId) -> &mut Tally {
         self.accounts.entry(account).or_default().rooms.entry(room).or_default()
     }
+}
+
+/// Those whose messages are never unread for the asker, each once.
+fn uncounted(view: View) -> Vec<AccountId> {
+    let me = view.asker.account;
+    view.account().ignored.iter().copied().filter(|it| *it != me).chain([me]).collect()
 }

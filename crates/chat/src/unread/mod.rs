@@ -4,6 +4,7 @@ mod arrivals;
 mod channels;
 mod counts;
 mod marks;
+mod mentions;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

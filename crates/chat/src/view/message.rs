@@ -61,6 +61,11 @@ impl View<'_> {
         Ok(self.is_called(kept, &text) && self.fold(kept, &text)?.is_none())
     }
 
+    /// It is the same for all members.
+    pub fn is_folded(&self, kept: &Kept) -> Result<bool> {
+        Ok(self.fold(kept, &self.timeline.text(kept)?.0.unwrap_or_default())?.is_some())
+    }
+
     /// Whether some records of its room would have a message with this `text` mention the account.
     pub fn may_be_called(&self, kept: &Kept, text: &str) -> bool {
         let mentions = text::mentions(&kept.message.post.body.content, text);
@@ -98,7 +103,7 @@ impl View<'_> {
             return Ok(0);
         }
         let ignored = Vec::from_iter(self.account().ignored.iter().copied());
-        self.timeline.count_in(room, Part::Thread(id), Position::ZERO, &ignored, answer::MAX_UNREAD)
+        self.timeline.count(room, Part::Thread(id), Position::ZERO, &ignored, answer::MAX_UNREAD)
     }
 
     /// The message, if the account's pages have it.

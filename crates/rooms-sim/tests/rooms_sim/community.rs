@@ -61,7 +61,7 @@ impl Garden {
 }
 
 /// Of each channel, its name, its unread messages and its mentions.
-async fn counts(who: &Person) -> Value {
+pub async fn counts(who: &Person) -> Value {
     let me = who.me().await;
     let channels = me["rooms"][0]["community"]["channels"].as_array().unwrap().iter();
     channels.map(|it| json!([it["name"], it["unread"], it["mentions"]])).collect()

@@ -5,6 +5,7 @@ mod community;
 mod cursors;
 mod failing_reads;
 mod faults;
+mod limits;
 mod moderation;
 mod moves;
 mod settings;

@@ -1,0 +1,106 @@
+//! Large rooms. No job may cost a node its members times their messages, and a long one takes many rounds.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use rooms_sim::{Person, Town};
+use serde_json::json;
+
+use crate::community::{Garden, counts};
+use crate::{RELAYS, network};
+
+const SOON: Duration = Duration::from_secs(5);
+
+impl Garden {
+    /// So many messages, in the channels by turns.
+    async fn flood(&self, who: &Person, words: &str, count: usize) {
+        for _ in 0..count / 100 {
+            let channels = ["general", "seeds", "news"].iter().cycle().take(100);
+            join_all(channels.map(|it| self.say(who, it, words))).await;
+        }
+    }
+
+    /// So many more members on Bob's node.
+    async fn crowd(&self, town: &Town, count: usize) -> Vec<Person> {
+        let names = Vec::from_iter((0..count).map(|it| format!("member{it}")));
+        join_all(names.iter().map(|it| self.join(town, RELAYS[1], it))).await
+    }
+}
+
+#[test]
+fn after_a_deletion_an_edit_or_a_new_rule_a_members_counts_cost_less_than_her_unread_messages() {
+    const MESSAGES: usize = 1500;
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        let members = garden.crowd(&town, 20).await;
+        garden.flood(ada, "beans", MESSAGES).await;
+        let [gone, edited] =
+            [garden.say(bob, "news", "a").await, garden.say(bob, "news", "b").await];
+        let call = garden.say(ada, "news", "@room frost").await;
+        town.sleep(SOON).await;
+        join_all(members.iter().map(counts)).await;
+        for (who, name, fields, unread, mentions) in [
+            (bob, "delete", json!({ "message": gone }), 497, 1),
+            (bob, "edit", json!({ "message": edited, "text": "@member0" }), 497, 2),
+            (ada, "set_rules", json!({ "slow_mode": "1s" }), 497, 2),
+            (ada, "edit", json!({ "message": call, "text": "frost" }), 497, 1),
+            (ada, "delete", json!({ "message": edited }), 496, 0),
+        ] {
+            garden.call(who, name, fields).await;
+            town.sleep(SOON).await;
+            town.take_work(bob.node);
+            let all = join_all(members.iter().map(counts)).await;
+            assert_eq!(all[0][1], json!(["news", unread, mentions]), "after {name}");
+            let each = town.take_work(bob.node).total as usize / members.len();
+            assert!(each < MESSAGES / 5, "after {name}, a count takes {each} steps");
+        }
+    });
+}
+
+#[test]
+fn no_number_of_folded_mentions_or_of_calls_elsewhere_hides_one() {
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        garden.say(ada, "general", "@bob your spade").await;
+        garden.say(ada, "seeds", "@room frost").await;
+        town.sleep(Duration::from_secs(600)).await;
+        let spammer = garden.join(&town, RELAYS[0], "spammer").await;
+        for _ in 0..21 {
+            join_all((0..100).map(|_| garden.say(&spammer, "general", "@bob buy"))).await;
+            join_all((0..100).map(|_| garden.say(ada, "news", "@room news"))).await;
+        }
+        garden.call(ada, "set_rules", json!({ "entry": "approval", "recent": "5m" })).await;
+        town.sleep(SOON).await;
+        assert_eq!(
+            counts(bob).await,
+            json!([["general", 999, 1], ["news", 999, 999], ["seeds", 1, 1]])
+        );
+    });
+}
+
+#[test]
+fn reading_one_channel_reads_nothing_of_another_that_is_purged_or_ignored_meanwhile() {
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        let [rogue, cy] = garden.crowd(&town, 2).await.try_into().ok().unwrap();
+        let (rogue_id, who) = (rogue.id().await, json!({ "who": cy.id().await }));
+        garden.call(ada, "set_role", json!({ "who": rogue_id, "role": "moderator" })).await;
+        let read_general = async || {
+            garden.say(ada, "general", "hello").await;
+            town.sleep(SOON).await;
+            garden.call(bob, "mark_read", json!({ "channel": "general" })).await;
+        };
+
+        garden.say(&cy, "seeds", "@bob your spade").await;
+        garden.call(&rogue, "purge", who.clone()).await;
+        read_general().await;
+        garden.call(ada, "remove", json!({ "who": rogue_id, "undo": true })).await;
+        town.sleep(SOON).await;
+        assert_eq!(counts(bob).await[2], json!(["seeds", 1, 1]));
+
+        bob.call("ignore", who.clone()).await;
+        read_general().await;
+        bob.call("unignore", who).await;
+        assert_eq!(counts(bob).await[2], json!(["seeds", 1, 1]));
+    });
+}
