@@ -22,13 +22,15 @@ pub struct Messages {
     record_copy: RecordCopy,
     pub timeline: Timeline,
     pub channel_marks: ChannelMarks,
-    /// The rooms whose backlogs are being placed.
+    /// The rooms whose backlogs or read marks are being placed.
     placing: BTreeSet<RoomId>,
     /// Those whose first reads since the start have brought it all their messages.
     read: BTreeSet<RoomId>,
     /// The timeline's numbers at which these last changed, if they have since the start.
     room_changes: Map<RoomId, Number>,
     account_changes: Map<AccountId, Number>,
+    /// For some rooms, the earliest join of this node's members.
+    first_joins: Map<RoomId, Option<Stamp>>,
     /// The latest of the rooms'.
     pub last_room_change: Option<Number>,
     /// The time of this start, or the latest before it if the clock has gone back.
@@ -71,6 +73,7 @@ impl Messages {
             read,
             room_changes,
             account_changes,
+            first_joins: Map::default(),
             last_room_change,
             started,
         })
@@ -116,6 +119,11 @@ impl Messages {
 
     pub fn note_account_change(&mut self, account: AccountId) {
         self.account_changes.insert(account, self.timeline.next_number());
+    }
+
+    /// Accounts have changed.
+    pub fn forget_joins(&mut self) {
+        self.first_joins = Map::default();
     }
 
     pub fn room_change(&self, room: RoomId) -> Option<Number> {
@@ -165,12 +173,19 @@ impl Messages {
 
     /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
     /// one from a timeline that has lost it since, and the other may be from after they joined.
-    fn is_told(&self, driver: &Driver, room: RoomId, message: &Message, is_shown: bool) -> bool {
+    fn is_told(
+        &mut self,
+        driver: &Driver,
+        room: RoomId,
+        message: &Message,
+        is_shown: bool,
+    ) -> bool {
         let joined = |id| Some(driver.account(id)?.rooms.get(&room)?.at);
         // What comes after the first read is new, unless it says otherwise. If that is hidden, it has usually only
         // overtaken its author's entrance.
         let lead = if self.read.contains(&room) { Duration::ZERO } else { mesh::MAX_AHEAD };
-        driver.joined(room).filter_map(joined).any(|at| match is_shown {
+        let first = || driver.joined(room).filter_map(joined).min();
+        self.first_joins.entry(room).or_insert_with(first).is_some_and(|at| match is_shown {
             true => at <= message.published + mesh::MAX_AHEAD,
             false if !self.timeline.room(room).has_history => at < self.started,
             false => at < self.started && message.sent_at <= self.started + lead,
@@ -261,6 +276,11 @@ impl Messages {
     pub fn place_next(&mut self, room: RoomId) -> Result<Option<Placed>> {
         self.placing.remove(&room);
         self.place(room)
+    }
+
+    /// Its members' marks have yet to be placed.
+    pub fn go_on_placing(&mut self, room: RoomId) {
+        self.placing.insert(room);
     }
 
     /// Places a message that was sent here. The others stay behind it if the room is still catching up.

@@ -42,7 +42,11 @@ class User(Api):
         self, node: Node, name: str = "", token: str | None = None, pace: Pace | None = None, **profile: object
     ) -> None:
         if token is None:
-            status, made = node.call("POST", "/v1/users", json.dumps({"name": name, **profile}))
+            body, deadline = json.dumps({"name": name, **profile}), time.monotonic() + 60
+            # The network has not stored the user in time, as when a disk stalls, and so the name is free again.
+            while (answer := node.call("POST", "/v1/users", body))[0] == 503 and time.monotonic() < deadline:
+                time.sleep(0.5)
+            status, made = answer
             assume(status == 201, f"no user {name}: {status} {made}")
             token = made["token"]
         super().__init__(node.api, token, node.irc)

@@ -33,7 +33,7 @@ impl Timeline {
         self.rewrite(id);
         self.unplaced.remove(&id);
         self.expiring.remove(&id);
-        self.digests.remove(&id);
+        self.digests.get_mut().remove(&id);
         self.forget_arrivals(old)
     }
 

@@ -11,6 +11,7 @@ use base::{MessageId, Stamp};
 use rooms::{AccountId, Mark, Position, RecordId, RoomId};
 use rusqlite::Row;
 
+use super::reading::place;
 use super::{Timeline, integer, number, unsigned};
 
 /// A mark names so many messages. Then the export of an account in the most rooms still fits a call.
@@ -25,13 +26,24 @@ const _: () = assert!(
 );
 /// Of one room.
 const MAX_CACHED: usize = 32;
-/// A room's messages that were published in a span and sent before a time.
-const IN_SPAN: &str = "FROM posts INDEXED BY by_publish
-    WHERE room = ? AND published >= ? AND published < ? AND sent_at < ?
-        AND target IS NULL AND (position IS NOT NULL OR shown = 0)";
 
 /// A room's latest, by their spans. Making one reads an index entry for each message.
-pub type Digests = Vec<(Range<i64>, (u32, u32))>;
+pub type Digests = Vec<(Range<i64>, Digest)>;
+
+#[derive(Default)]
+pub struct Digest {
+    sums: (u32, u32),
+    /// Its span's, once another timeline's digest has differed. Many members' marks then do.
+    firsts: Option<Firsts>,
+}
+
+/// Where the unread messages of a span may begin.
+struct Firsts {
+    /// The first that is shown, and the first by anybody else.
+    of_all: Vec<(Position, AccountId)>,
+    /// Each, with its place if it is shown.
+    by_checksum: Vec<(u32, Option<(Position, AccountId)>)>,
+}
 
 impl Timeline {
     /// The mark of a `reader` who has read up to `position`.
@@ -64,7 +76,7 @@ impl Timeline {
 
     /// The position of the first message that is dated before that time, and was published after it.
     pub fn first_retried(&self, room: RoomId, at: Stamp) -> Result<Option<Position>> {
-        let sql = format!("SELECT min(position) {IN_SPAN}");
+        let sql = format!("SELECT min(position) {}", in_span(at, integer(at.0)));
         let later = (self.room(room).key, integer(at.0), i64::MAX, integer(at.0));
         Ok(self.rows(room).one(&sql, later, |row| unsigned(row, 0))?.flatten().map(Position))
     }
@@ -93,8 +105,9 @@ impl Timeline {
 
     /// Short tags of the latest messages that the digests are of, but for retries, the latest first.
     fn trail(&self, room: RoomId, since: Stamp, most: usize) -> Result<Vec<u16>> {
-        let sql = format!("SELECT id {IN_SPAN} ORDER BY published DESC, sent_at DESC LIMIT ?");
         let (start, end) = (spans(since).last().map_or(0, |it| it.start), integer(since.0));
+        let posts = in_span(since, start);
+        let sql = format!("SELECT id {posts} ORDER BY published DESC, sent_at DESC LIMIT ?");
         self.rows(room).all(&sql, (self.room(room).key, start, end, end, most as i64), |row| {
             let [a, b, ..] = Mark::tag(RecordId(MessageId(row.get(0)?)));
             Ok(u16::from_le_bytes([a, b]))
@@ -114,42 +127,38 @@ impl Timeline {
     /// Messages that were `published` in that time have come, changed or gone.
     pub(super) fn forget_digests(&mut self, room: RoomId, published: RangeInclusive<Stamp>) {
         let (first, last) = (integer(published.start().0), integer(published.end().0));
-        let Some(cached) = self.digests.get_mut(&room) else { return };
+        let Some(cached) = self.digests.get_mut().get_mut(&room) else { return };
         cached.retain(|(span, _)| span.end <= first || last < span.start);
     }
 
-    fn cached_digest(
-        &mut self,
-        room: RoomId,
-        since: Stamp,
-        span: Range<i64>,
-    ) -> Result<(u32, u32)> {
+    fn cached_digest(&self, room: RoomId, since: Stamp, span: Range<i64>) -> Result<(u32, u32)> {
         // Nothing is published before it is sent, so only the first span's digest depends on `since`.
         if span.end > integer(since.0) {
             return self.digest(room, since, &span);
         }
         // The second ends at `since`, which moves. A busy room has thousands in it, so only the difference is read.
-        let mut cached = self.digests.remove(&room).unwrap_or_default();
+        let mut cached = self.digests.borrow_mut().remove(&room).unwrap_or_default();
         let is_near = |it: &Range<i64>| {
             it.start == span.start && (it.end == span.end || span.end == integer(since.0))
         };
         let known = cached.iter().position(|it| is_near(&it.0)).map(|at| cached.remove(at));
-        let (end, (count, sum)) =
-            known.map_or((span.start, (0, 0)), |(span, digest)| (span.end, digest));
+        let (end, Digest { sums: (count, sum), firsts }) =
+            known.map_or((span.start, Digest::default()), |(span, digest)| (span.end, digest));
         let between = end.min(span.end)..end.max(span.end);
         let (more, added) =
             if between.is_empty() { (0, 0) } else { self.digest(room, Stamp::MAX, &between)? };
         let join = if end <= span.end { u32::wrapping_add } else { u32::wrapping_sub };
-        let digest = (join(count, more), join(sum, added));
-        cached.insert(0, (span, digest));
+        let sums = (join(count, more), join(sum, added));
+        cached.insert(0, (span, Digest { sums, firsts: firsts.filter(|_| between.is_empty()) }));
         cached.truncate(MAX_CACHED);
-        self.digests.insert(room, cached);
-        Ok(digest)
+        self.digests.borrow_mut().insert(room, cached);
+        Ok(sums)
     }
 
     /// The checksum is the sum of their times, which are in microseconds.
     fn digest(&self, room: RoomId, since: Stamp, span: &Range<i64>) -> Result<(u32, u32)> {
-        let sql = format!("SELECT count(*), sum(sent_at & 0xffffffff) {IN_SPAN}");
+        let posts = in_span(since, span.start);
+        let sql = format!("SELECT count(*), sum(sent_at & 0xffffffff) {posts}");
         let low = |row: &Row, column| anyhow::Ok(unsigned(row, column)?.unwrap_or(0) as u32);
         let values = (self.room(room).key, span.start, span.end, integer(since.0));
         Ok(self
@@ -167,22 +176,62 @@ impl Timeline {
         old: (u32, u32),
         reader: AccountId,
     ) -> Result<Option<Position>> {
-        let (count, sum) = self.digest(room, since, span)?;
+        let (count, sum) = self.cached_digest(room, since, span.clone())?;
         if (count, sum) == old {
             return Ok(None);
         }
-        let sql = format!("SELECT sent_at, iif(shown AND author != ?, position, NULL) {IN_SPAN}");
-        let values = (reader.0.0, self.room(room).key, span.start, span.end, integer(since.0));
-        let mut all = self
-            .rows(room)
-            .all(&sql, values, |it| Ok((it.get::<_, i64>(0)? as u32, unsigned(it, 1)?)))?;
         // If just one is new, the checksums differ by its time.
-        let difference = sum.wrapping_sub(old.1);
-        if count.checked_sub(old.0) == Some(1) && all.iter().any(|it| it.0 == difference) {
-            all.retain(|it| it.0 == difference);
-        }
-        Ok(all.into_iter().filter_map(|it| it.1).min().map(Position))
+        let checksum = (count.checked_sub(old.0) == Some(1)).then(|| sum.wrapping_sub(old.1));
+        let (mut all, mut uncached) = (self.digests.borrow_mut(), None);
+        let cached = all.get_mut(&room).into_iter().flatten().find(|it| it.0 == *span);
+        let firsts = match cached.map_or(&mut uncached, |it| &mut it.1.firsts) {
+            Some(firsts) => firsts,
+            none => none.insert(self.firsts(room, since, span)?),
+        };
+        Ok(firsts.unread_for(reader, checksum))
     }
+
+    fn firsts(&self, room: RoomId, since: Stamp, span: &Range<i64>) -> Result<Firsts> {
+        let posts = in_span(since, span.start);
+        let sql = format!("SELECT position, author, sent_at, shown {posts}");
+        let values = (self.room(room).key, span.start, span.end, integer(since.0));
+        let mut by_checksum = self.rows(room).all(&sql, values, |row| {
+            let place = row.get::<_, bool>(3)?.then(|| place(row)).transpose()?;
+            Ok((row.get::<_, i64>(2)? as u32, place))
+        })?;
+        by_checksum.sort_unstable();
+        let shown = by_checksum.iter().filter_map(|it| it.1);
+        let first = shown.clone().min();
+        let second = shown.filter(|it| first.is_some_and(|first| first.1 != it.1)).min();
+        Ok(Firsts { of_all: first.into_iter().chain(second).collect(), by_checksum })
+    }
+}
+
+impl Firsts {
+    /// Among those with the `checksum`, if there are any, and otherwise among all.
+    fn unread_for(&self, reader: AccountId, checksum: Option<u32>) -> Option<Position> {
+        let rest =
+            &self.by_checksum[self.by_checksum.partition_point(|it| Some(it.0) < checksum)..];
+        let alike = &rest[..rest.partition_point(|it| Some(it.0) == checksum)];
+        let others = |it: &(Position, AccountId)| (it.1 != reader).then_some(it.0);
+        match alike {
+            [] => self.of_all.iter().find_map(others),
+            _ => alike.iter().filter_map(|it| it.1.as_ref()).find_map(others),
+        }
+    }
+}
+
+/// A room's messages that were published in a span from `start` on, and sent before `since`. It takes the room, the
+/// span and that time. In a later span there are only retries, which have an index of their own.
+fn in_span(since: Stamp, start: i64) -> String {
+    let (index, only) = match start >= integer(since.0) {
+        true => ("retried", "AND published > sent_at"),
+        false => ("by_publish", ""),
+    };
+    format!(
+        "FROM posts INDEXED BY {index} WHERE room = ? AND published >= ? AND published < ? AND sent_at < ?
+            AND target IS NULL AND (position IS NOT NULL OR shown = 0) {only}"
+    )
 }
 
 /// The times of publishes that a mark's digests are of. The first is for retries of earlier messages.

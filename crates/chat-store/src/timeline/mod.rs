@@ -88,6 +88,8 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS displaced ON posts (room, position) WHERE position > sent_at;
     CREATE INDEX IF NOT EXISTS by_publish ON posts (room, published, sent_at)
         WHERE target IS NULL AND (position IS NOT NULL OR shown = 0);
+    CREATE INDEX IF NOT EXISTS retried ON posts (room, published, sent_at)
+        WHERE published > sent_at AND target IS NULL AND (position IS NOT NULL OR shown = 0);
     CREATE INDEX IF NOT EXISTS versions ON posts (room, target, author, emoji, version, id)
         WHERE shown = 1 AND target IS NOT NULL;
     CREATE INDEX IF NOT EXISTS amendments ON posts (room, target, emoji, author) WHERE target IS NOT NULL;
@@ -179,7 +181,7 @@ pub struct Timeline {
     recent: recent::Recent,
     census: RefCell<census::Census>,
     unsaved: BTreeSet<RoomId>,
-    digests: HashMap<RoomId, marks::Digests>,
+    digests: RefCell<HashMap<RoomId, marks::Digests>>,
     arrivals: arrivals::Arrivals,
     /// The accounts whose cursors may have passed a room.
     passers: base::Set<rooms::AccountId>,
@@ -357,7 +359,7 @@ impl Timeline {
             recent: recent::Recent::default(),
             census: RefCell::default(),
             unsaved: BTreeSet::new(),
-            digests: HashMap::new(),
+            digests: RefCell::default(),
             arrivals: arrivals::Arrivals::default(),
             passers: base::Set::default(),
             imports: arrivals::Imports::default(),

@@ -26,6 +26,7 @@ impl Engine {
             let changed = Vec::from_iter(outputs.iter().filter_map(changed));
             if !changed.is_empty() {
                 self.unread.forget_bounds();
+                self.model.messages.forget_joins();
                 self.model.forget_followers(None);
             }
             let is_plain = is_plain(&outputs);
@@ -80,7 +81,7 @@ impl Engine {
                 model.messages.timeline.expire(room, before, &except)?
             }
             Output::Forget(room) => {
-                self.unread.counts.forget_room(room);
+                self.unread.forget_room(room);
                 self.notifier.doubts.forget(room);
                 model.messages.forget(room)?
             }

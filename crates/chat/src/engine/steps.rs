@@ -378,7 +378,7 @@ impl Engine {
             model.messages.timeline.note_import(id, model.host.clock().wall())?;
             model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;
         }
-        marked.into_iter().try_for_each(|room| unread.adopt_mark(model, id, room))?;
+        marked.into_iter().try_for_each(|room| unread.adopt_mark_soon(model, id, room))?;
         Ok(Step::Save(id, answer))
     }
 }

@@ -233,8 +233,7 @@ impl Engine {
             if let Some(placed) = model.messages.place_next(room)? {
                 unread.correct_marks(model, room, placed)?;
             }
-            let members = Vec::from_iter(model.driver.joined(room));
-            members.into_iter().try_for_each(|it| unread.adopt_mark(model, it, room))?;
+            unread.adopt_marks(model, room)?;
         }
         if !self.model.messages.is_busy(room) {
             self.drain()?;

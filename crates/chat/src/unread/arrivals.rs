@@ -10,6 +10,8 @@ use super::Unread;
 use super::marks::mark;
 use crate::model::Model;
 
+const MARKS_A_PART: usize = 16;
+
 /// When a call was made.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Asked {
@@ -64,9 +66,46 @@ impl Unread {
             if let Some(number) = first_number {
                 model.messages.timeline.arrive_before(room, account, number)?;
             }
+        }
+        self.adopt_marks(model, room)
+    }
+
+    /// [Adopts](Self::adopt_mark) the next few marks of the room's members. It stays busy until all are placed.
+    pub fn adopt_marks(&mut self, model: &mut Model, room: RoomId) -> Result<()> {
+        if !model.messages.has_read(&model.driver, room) {
+            return Ok(());
+        }
+        let mut rest = self.unadopted.remove(&room).unwrap_or_default();
+        if rest.is_empty() {
+            rest.extend(model.driver.joined(room).filter(|it| mark(model, *it, room).is_some()));
+            // Marks that are close in time share their digests.
+            rest.sort_by_cached_key(|it| mark(model, *it, room).map(|it| it.since));
+        }
+        for account in rest.split_off(rest.len().saturating_sub(MARKS_A_PART)) {
             self.adopt_mark(model, account, room)?;
         }
+        if !rest.is_empty() {
+            model.messages.go_on_placing(room);
+            self.unadopted.insert(room, rest);
+        }
         Ok(())
+    }
+
+    /// The account has come with a mark, which its room may be too busy for now.
+    pub fn adopt_mark_soon(
+        &mut self,
+        model: &mut Model,
+        id: AccountId,
+        room: RoomId,
+    ) -> Result<()> {
+        self.unadopted.get_mut(&room).into_iter().for_each(|rest| rest.push(id));
+        self.adopt_mark(model, id, room)
+    }
+
+    /// The node has dropped it.
+    pub fn forget_room(&mut self, room: RoomId) {
+        self.unadopted.remove(&room);
+        self.counts.forget_room(room);
     }
 
     /// A join is about to be answered, which was asked for then. Returns whether the

@@ -21,6 +21,8 @@ pub struct Unread {
     bounds: HashMap<RoomId, Stamp, base::Hasher>,
     /// The accounts that have just come to rooms with which the node may still be catching up.
     backlogs: BTreeSet<(RoomId, AccountId)>,
+    /// By room, the members whose marks may be of another timeline, and have yet to be placed in this one.
+    unadopted: BTreeMap<RoomId, Vec<AccountId>>,
     /// Those for whom what is dated before their join is still history, each with the read that its join awaits.
     entries: BTreeMap<(RoomId, AccountId), Option<u64>>,
 }

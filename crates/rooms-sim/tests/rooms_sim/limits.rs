@@ -104,3 +104,32 @@ fn reading_one_channel_reads_nothing_of_another_that_is_purged_or_ignored_meanwh
         assert_eq!(counts(bob).await[2], json!(["seeds", 1, 1]));
     });
 }
+
+#[test]
+fn after_a_lost_file_marks_are_placed_a_few_in_a_round_and_none_costs_the_rooms_messages() {
+    const MESSAGES: u64 = 3000;
+    const MEMBERS: u64 = 200;
+    let rebuild = |members: u64| {
+        Town::run(network(), async |town| {
+            let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+            garden.flood(ada, "read", MESSAGES as usize / 2).await;
+            town.sleep(Duration::from_secs(600)).await;
+            let members = garden.crowd(&town, members as usize).await;
+            town.sleep(SOON).await;
+            garden.flood(ada, "unread", MESSAGES as usize / 2).await;
+            town.sleep(Duration::from_secs(70)).await;
+            let before = join_all(members.iter().map(counts)).await;
+            town.wipe(bob.node);
+            town.slow_down(bob.node, Duration::from_millis(2));
+            town.start(bob.node);
+            town.take_work(bob.node);
+            bob.texts(&garden.room).await;
+            let work = town.take_work(bob.node);
+            assert_eq!(join_all(members.iter().map(counts)).await, before);
+            work
+        })
+    };
+    let (few, many) = (rebuild(1), rebuild(1 + MEMBERS));
+    assert!((many.total - few.total) / MEMBERS < MESSAGES, "{few:?} {many:?}");
+    assert!(many.largest_round < 2 * few.largest_round, "{few:?} {many:?}");
+}

@@ -1,7 +1,7 @@
 //! A room's requests, from the reads that they wait for to their last publish.
 //!
 //! One job at a time writes to the log, so each is planned on all that the last one did. Only joins share
-//! a turn, or plain members' leaves, and then cross as they would through different nodes. Messages leave side by
+//! a turn, or plain members' leaves or presences, and then cross as they would through different nodes. Messages leave side by
 //! side, in the order in which they were asked for. Accounts take turns, however many jobs each has.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +41,10 @@ pub(super) enum Task {
     Act(Action),
     Look,
     ReadLog(Need),
+    /// Publishes what is due of the account's and of the room's.
     Upkeep,
+    /// The same, but only of the account's.
+    Presence,
     /// Makes the room's [next key](super::moves).
     Move,
     Carry(Vec<Message>),
@@ -105,6 +108,7 @@ struct Turn {
 enum Crowd {
     Joins,
     Leaves,
+    Presences,
 }
 
 impl Turn {
@@ -162,6 +166,10 @@ impl<E> Job<E> {
 
     pub fn is_upkeep(&self) -> bool {
         self.call.is_none()
+    }
+
+    pub fn is_presence(&self) -> bool {
+        matches!(self.task, Task::Presence)
     }
 
     pub fn freshens_log(&self) -> bool {
@@ -541,6 +549,7 @@ impl<E: Clone> Space<E> {
         match job.task {
             Task::Join(_) => Some(Crowd::Joins),
             Task::Act(Action::Leave) => is_plain().then_some(Crowd::Leaves),
+            Task::Presence => is_plain().then_some(Crowd::Presences),
             _ => None,
         }
     }
@@ -554,6 +563,7 @@ impl<E: Clone> Space<E> {
             Crowd::Joins => {
                 is_ready && room.roster.holders().count() + turn.holders.len() < MAX_MEMBERS
             }
+            Crowd::Presences => is_ready,
             Crowd::Leaves => is_ready || room.only_read(&room.unconfirmed).all(Signed::is_farewell),
         };
         !turn.is_wanted
@@ -639,7 +649,9 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Send { .. }) => (Need::Any, own_messages),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) | Task::Look => (Need::New, Some(Need::New)),
-            Task::Upkeep | Task::Carry(_) | Task::Verify(_) => (Need::Within(FRESH), None),
+            Task::Upkeep | Task::Presence | Task::Carry(_) | Task::Verify(_) => {
+                (Need::Within(FRESH), None)
+            }
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, if_listing(Need::New)),
         };

@@ -15,6 +15,7 @@ mod jobs;
 mod moves;
 mod overtaking;
 mod plan;
+mod presences;
 mod reach;
 mod recall;
 mod refresh;

@@ -113,13 +113,13 @@ impl<'a, E> Draft<'a, E> {
             }
             _ if !is_in => return Err(Error::NotMember),
             // A failed leave's entry in the backup may yet be stored, so a newer one goes before the presence.
-            Task::Upkeep if self.has_half_left() => {
+            Task::Upkeep | Task::Presence if self.has_half_left() => {
                 let joined = self.enter(&self.room.about().cloned().unwrap_or_default())?;
                 self.first.append(&mut self.last);
                 joined
             }
-            Task::Upkeep => {
-                self.upkeep(true);
+            Task::Upkeep | Task::Presence => {
+                self.upkeep(matches!(task, Task::Upkeep));
                 Outcome::Done(Done::Ok)
             }
             Task::Move => {

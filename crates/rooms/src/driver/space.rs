@@ -7,13 +7,13 @@ use base::{Instant, NodeId, Stamp};
 use bytes::Bytes;
 
 use super::api::{Done, Output, Source};
-use super::draft::Draft;
 use super::entrance::Entrance;
 use super::expiry::Expiry;
 use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
 use super::moves::Move;
 use super::overtaking::Overtaking;
+use super::presences::Presences;
 use super::{Accounts, Cx, Slot};
 use crate::record::Role;
 use crate::room::Carrier;
@@ -57,11 +57,10 @@ pub(super) struct Space<E> {
     patience: f64,
     next_upkeep: Instant,
     /// That has something to follow up, or to try again.
-    awaits_upkeep: bool,
+    pub awaits_upkeep: bool,
     /// The last had a member to pay for the room's own needs.
     had_payer: bool,
-    /// They may need a new presence before the next.
-    announced: BTreeSet<AccountId>,
+    pub presences: Presences,
     pub expiry: Expiry,
     pub entrance: Option<Entrance<E>>,
     /// All its topics have been read since the start, or were finished before it.
@@ -97,7 +96,7 @@ impl<E: Clone> Space<E> {
             next_upkeep: Instant(0),
             awaits_upkeep: false,
             had_payer: false,
-            announced: BTreeSet::new(),
+            presences: Presences::default(),
             expiry: Expiry::default(),
             entrance: None,
             has_read: false,
@@ -144,7 +143,7 @@ impl<E: Clone> Space<E> {
     /// The account has a new name, or has just caught up. At a start all do, and an upkeep looks at every member.
     pub fn announce(&mut self, account: AccountId) {
         if self.had_payer && self.room.role(account) < Some(Role::Moderator) {
-            self.announced.insert(account);
+            self.presences.unchecked.insert(account);
         } else {
             self.hasten_upkeep();
         }
@@ -182,6 +181,7 @@ impl<E: Clone> Space<E> {
         let is_up_to_date = || cx.now.instant < self.next_upkeep && self.topics.iter().all(is_calm);
         !self.is_held_up
             && self.jobs.is_empty()
+            && self.presences.unchecked.is_empty()
             && !self.accounts.is_empty()
             && self.entrance.is_none()
             && !self.overtaking.holds()
@@ -268,9 +268,8 @@ impl<E: Clone> Space<E> {
             self.upkeep(cx, accounts);
             self.awaits_upkeep = self.owed.is_some() || self.jobs.iter().any(Job::is_upkeep);
         }
-        if !self.announced.is_empty() && self.log.has_been_read() {
-            let announced = std::mem::take(&mut self.announced);
-            self.renew(cx, &self.members(&announced, accounts), None);
+        if self.log.has_been_read() {
+            self.renew_presences(cx, accounts);
         }
         self.plan_move(cx, accounts);
         let finished = self.run_jobs(cx, accounts);
@@ -413,41 +412,26 @@ impl<E: Clone> Space<E> {
         let is_gone = |key: &Option<_>| !key.is_none_or(stays);
         self.topics.extract_if(.., |key, _| is_gone(key)).for_each(|(_, mut it)| it.feed.reset(cx));
         self.settle(cx, accounts);
-        if self.jobs.iter().any(Job::is_upkeep) {
+        if self.jobs.iter().any(|it| it.is_upkeep() && !it.is_presence()) {
             return;
         }
-        let members = self.members(&self.accounts, accounts);
-        self.announced.clear();
+        let members =
+            Vec::from_iter(self.accounts.iter().filter_map(|it| self.member(*it, accounts)));
         self.had_payer = !members.is_empty();
         // They take turns to pay for the room's own needs.
         let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);
-        let payer = members.get(payer).map(|it| it.id());
+        let payer = members.get(payer).copied();
+        self.presences.unchecked = members.iter().map(|it| it.id()).collect();
+        if let Some(payer) = payer {
+            self.presences.unchecked.remove(&payer.id());
+            self.renew(cx, payer, Task::Upkeep);
+        }
         // A node whose members were all removed may be the only one that has read so.
-        let witness = payer.or(self.accounts.first().copied());
-        self.renew(cx, &members, payer);
+        let witness = payer.map(Account::id).or(self.accounts.first().copied());
         self.follow_up(cx, accounts);
         if let Some(account) = witness.filter(|_| !self.room.unconfirmed.is_empty()) {
             let task = Task::Confirm(self.room.unconfirmed.clone(), Done::Ok);
             _ = self.enqueue(cx, None, account, task);
-        }
-    }
-
-    /// Those of these that are in the room, and up to date.
-    fn members<'a>(&self, ids: &BTreeSet<AccountId>, accounts: &'a Accounts) -> Vec<&'a Account> {
-        let all = ids.iter().filter_map(|id| accounts.get(id));
-        all.filter(|it| it.is_in(&self.room) && !it.is_catching_up).collect()
-    }
-
-    /// Gives a job to each of these who has something to publish.
-    fn renew(&mut self, cx: &mut Cx<E>, members: &[&Account], payer: Option<AccountId>) {
-        let due = self.due(cx);
-        for account in members {
-            let mut draft = Draft::new(cx, &self.room, account, due);
-            draft.upkeep(Some(account.id()) == payer);
-            if !draft.is_empty() {
-                _ = self.enqueue(cx, None, account.id(), Task::Upkeep);
-                self.awaits_upkeep = true;
-            }
         }
     }
 }

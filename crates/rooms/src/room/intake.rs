@@ -56,9 +56,9 @@ impl Room {
             && unsaved.is_empty()
     }
 
-    /// This node has other readers.
+    /// A private room has other keys, or this node other readers for them.
     pub(crate) fn recheck_keys(&mut self) {
-        self.news.keys = true;
+        self.news.keys |= self.address.kind == Kind::Private;
     }
 
     /// Opens what `readers` have keys for, and brings all that follows from the records up to date.
@@ -100,6 +100,7 @@ impl Room {
             self.news.unsaved.extend((self.keyring.checked != known).then_some(Part::Checked));
         }
         if has_news || has_keys {
+            self.scanned += self.records.len();
             self.unconfirmed = self.find_unconfirmed();
             self.unconfirmed_moves = self.find_unconfirmed_moves();
         }
@@ -179,7 +180,7 @@ impl Room {
             Act::Remove(it) if it.who == record.author && self.address.kind == Kind::Private => {
                 self.news.others.push_back(record.id)
             }
-            Act::Key(_) | Act::OldKeys { .. } => self.news.keys = true,
+            Act::Key(_) | Act::OldKeys { .. } => self.recheck_keys(),
             _ => self.news.changes = true,
         }
         self.latest = self.latest.max(carrier.sent_at);

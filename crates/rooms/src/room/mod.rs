@@ -80,6 +80,8 @@ pub struct Room {
     news: News,
     /// How often it has judged a record, which is what its log has cost.
     pub judged: usize,
+    /// The same for the passes that find which records have only been read.
+    pub scanned: usize,
 }
 
 /// What has changed, and is not yet taken account of.
@@ -121,6 +123,7 @@ impl Room {
             unconfirmed: Ids::new(),
             unconfirmed_moves: Ids::new(),
             judged: 0,
+            scanned: 0,
             presences: BTreeMap::new(),
             retracted: BTreeSet::new(),
             invited: BTreeSet::new(),

@@ -348,3 +348,49 @@ fn a_ban_costs_the_same_however_long_the_log() {
     });
     assert!(cost < 1000, "the whole log was judged again");
 }
+
+/// A public room with so many more members on its owner's node.
+fn crowded_room(count: usize) -> (World, RoomId, Vec<Who>) {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Public, &[ada]);
+    let (link, mut all) = (world.link(ada, room), vec![ada]);
+    all.extend((0..count).map(|it| world.add_account(ada.node, &format!("u{it}"))));
+    let joins = Vec::from_iter(all[1..].iter().map(|it| world.start(*it, Request::Join(link))));
+    joins.into_iter().for_each(|it| _ = world.finish(it).unwrap());
+    (world, room, all)
+}
+
+#[test]
+fn a_member_who_comes_to_a_node_costs_no_pass_over_a_public_rooms_log() {
+    let (mut world, room, all) = crowded_room(20);
+    let first = world.import(all[0]);
+    world.run(FRESH);
+    let scanned = |it: &World| it.nodes[first.node].driver.room(first.id, room).unwrap().scanned;
+    let before = scanned(&world);
+    for who in &all[1..] {
+        let account =
+            Account::import(&world.account(*who).export(world.network()), world.network());
+        world.nodes[first.node].driver.add_account(account.unwrap()).unwrap();
+        world.run(SECOND);
+    }
+    assert_eq!(scanned(&world), before);
+}
+
+#[test]
+fn presences_that_are_all_due_at_once_are_renewed_soon_and_hold_up_no_ban() {
+    let (mut world, room, all) = crowded_room(600);
+    let (ada, log) = (all[0], world.account(all[0]).rooms[&room].address.log(world.network()).id());
+    let count = |world: &World| world.topics[&log].len();
+    world.run(FRESH);
+    let before = count(&world);
+    for who in &all {
+        world.nodes[ada.node].driver.rename(who.id, "New".into(), Position::ZERO).unwrap();
+    }
+    world.run(SECOND / 2);
+    let asked = world.now;
+    world.act(ada, room, ban(all[1]));
+    assert!(world.now - asked < 2 * SECOND, "the ban took {:?}", world.now - asked);
+    world.run(10 * SECOND);
+    assert_eq!(world.names(ada, room), ["New"; 600]);
+    assert!(count(&world) - before < 610, "{} publishes", count(&world) - before);
+}
