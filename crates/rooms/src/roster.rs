@@ -59,6 +59,17 @@ pub(crate) struct Grant {
     ends: Vec<RecordId>,
 }
 
+impl Grant {
+    /// Returns false if it was made after that removal.
+    fn end(&mut self, removal: RecordId) -> bool {
+        let ends = !self.after.contains(&removal);
+        if ends {
+            self.ends.insert(self.ends.partition_point(|it| *it < removal), removal);
+        }
+        ends
+    }
+}
+
 /// A removal that counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Verdict {
@@ -266,6 +277,10 @@ pub(crate) struct Roster {
     departures: Ids,
     /// The lists that removals name, whether or not those count, and that have yet to come.
     missing: Ids,
+    /// The bans that unbans name, whether or not they have come.
+    lifted: Ids,
+    /// The authors of grants and waivers, whether or not those count.
+    granting: BTreeSet<AccountId>,
 }
 
 impl Roster {
@@ -273,6 +288,9 @@ impl Roster {
         let mut judge = Judge::default();
         for record in records {
             judge.actors.extend(is_heeded(&record.body.act).then_some(record.author));
+            if let Act::Grant { .. } | Act::Waiver(_) = record.body.act {
+                judge.granting.insert(record.author);
+            }
             if let Act::Remove(removal) = &record.body.act {
                 judge.missing.extend(removal.changes.iter().chain(&removal.messages));
             }
@@ -312,6 +330,7 @@ impl Roster {
             return None;
         }
         self.actors.insert(record.author);
+        self.granting.insert(record.author);
         let Some(rank) =
             self.person(record.author).right_to(record).and_then(|it| it.grants(*role))
         else {
@@ -332,18 +351,86 @@ impl Roster {
         Some(false)
     }
 
-    /// The same for an unban, on which no other verdict rests. If it counts, its bans must be [lifted](Self::lift).
-    pub fn add_unban(&mut self, record: &Record) -> bool {
+    /// The same for a moderator's change on which no other verdict rests, such as a community's setting or an unban.
+    /// If that counts, its bans must be [lifted](Self::lift).
+    pub fn add_order(&mut self, record: &Record) -> bool {
         let counts = self.person(record.author).moderates_by(record);
+        self.note_verdict(record, counts)
+    }
+
+    /// The same for a description. Among equal versions ranks decide, so that gives `None`.
+    pub fn add_description(
+        &mut self,
+        record: &Record,
+        version: u64,
+        about: &About,
+    ) -> Option<bool> {
+        let held = self.about.as_ref().map(|it| it.0);
+        (held != Some(version)).then_some(())?;
+        let rank = self.person(record.author).right_to(record);
+        let counts = rank.is_some_and(|it| it.role == Role::Owner);
+        if counts && held < Some(version) {
+            self.about = Some((version, record.id, about.clone()));
+        }
+        Some(self.note_verdict(record, counts))
+    }
+
+    fn note_verdict(&mut self, record: &Record, counts: bool) -> bool {
         self.actors.insert(record.author);
         self.valid.extend(counts.then_some(record.id));
         self.lasting.extend(counts.then_some(record.id));
         counts
     }
 
-    /// Returns whether that ban had held.
-    pub fn lift(&mut self, who: AccountId, ban: RecordId) -> bool {
-        self.people.get_mut(&who).is_some_and(|it| it.bans.remove(&ban))
+    /// The same for another's removal. Nothing rests on that of one who has never been above a member, and has never
+    /// resigned. The [epoch](Self::renew_epoch) is left for later.
+    pub fn add_removal<'a>(
+        &mut self,
+        record: &Record,
+        removal: &Removal,
+        lists: impl Fn(&RecordId) -> Option<&'a Ids>,
+    ) -> Option<bool> {
+        let (id, who, author) = (record.id, removal.who, self.person(record.author));
+        let rank = author.right_to(record).filter(|it| it.role >= Role::Moderator);
+        let verdict = rank.and_then(|_| Verdict::of(removal, rank, &lists));
+        let target = self.person(who);
+        // A void one may have to be passed on, which depends on its author's others.
+        if verdict.is_none() && author.has_had_grant()
+            || target.was_above(Role::Member)
+            || target.removals.values().any(|it| it.by.is_none())
+            || self.granting.contains(&who)
+        {
+            return None;
+        }
+        self.accused.insert(who);
+        self.note_missing(removal, lists);
+        let Some(verdict) = verdict else { return Some(self.note_verdict(record, false)) };
+        let person = self.people.entry(who).or_default();
+        if verdict.takes(Role::Member) {
+            person.grants.iter_mut().for_each(|it| _ = it.end(id));
+        }
+        person.removals.insert(id, verdict);
+        let is_ban = removal.sanction == Sanction::Ban && !self.lifted.contains(&id);
+        person.bans.extend(is_ban.then_some(id));
+        self.departures.extend((removal.sanction != Sanction::Purge).then_some(id));
+        self.lasting.extend(&removal.changes);
+        self.sparing.extend(&removal.messages);
+        Some(self.note_verdict(record, true))
+    }
+
+    fn note_missing<'a>(&mut self, it: &Removal, lists: impl Fn(&RecordId) -> Option<&'a Ids>) {
+        self.missing.extend(it.changes.iter().chain(&it.messages).filter(|it| lists(it).is_none()));
+    }
+
+    /// Must follow removals and resignations that were judged alone.
+    pub fn renew_epoch(&mut self) {
+        self.epoch = epoch(&self.departures);
+    }
+
+    /// Returns whether that ban had held. Its target is not known until it has come.
+    pub fn lift(&mut self, who: Option<AccountId>, ban: RecordId) -> bool {
+        self.lifted.insert(ban);
+        who.and_then(|it| self.people.get_mut(&it)).is_some_and(|it| it.bans.remove(&ban))
     }
 
     /// The same for a resignation. Nothing rests on that of one who has only been a member, and was never accused.
@@ -362,29 +449,30 @@ impl Roster {
             return None;
         }
         self.actors.insert(who);
-        self.missing.extend(
-            removal.changes.iter().chain(&removal.messages).filter(|it| lists(it).is_none()),
-        );
+        self.note_missing(removal, &lists);
         let verdict = Verdict::of(removal, None, lists).filter(|it| it.takes(Role::Member));
         let person = self
             .people
             .get_mut(&who)
             .filter(|it| it.grants.iter().any(|it| !it.after.contains(&id)));
         let Some((person, verdict)) = person.zip(verdict) else { return Some(false) };
-        for grant in person.grants.iter_mut().filter(|it| !it.after.contains(&id)) {
-            grant.ends.insert(grant.ends.partition_point(|it| *it < id), id);
-            self.departures.insert(grant.id.unwrap_or(id));
+        for grant in &mut person.grants {
+            self.departures.extend(grant.end(id).then_some(grant.id.unwrap_or(id)));
         }
         person.removals.insert(id, verdict);
         self.valid.insert(id);
         self.lasting.extend(removal.changes.iter().chain([&id]));
         self.sparing.extend(&removal.messages);
-        self.epoch = epoch(&self.departures);
         Some(true)
     }
 
     pub fn person(&self, id: AccountId) -> &Person {
         self.people.get(&id).unwrap_or(&STRANGER)
+    }
+
+    /// How many have called for a new key, if the room is private.
+    pub fn departures(&self) -> usize {
+        self.departures.len()
     }
 
     /// Whether this record is a change that counts, or a part of one.
@@ -441,6 +529,7 @@ struct Judge<'a> {
     actors: BTreeSet<AccountId>,
     departures: Ids,
     missing: Ids,
+    granting: BTreeSet<AccountId>,
 }
 
 impl<'a> Judge<'a> {
@@ -470,32 +559,21 @@ impl<'a> Judge<'a> {
         let about =
             self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
         self.missing.retain(|it| !self.lists.contains_key(it));
-        let Self {
-            people,
-            deleted,
-            valid,
-            lasting,
-            sparing,
-            accused,
-            actors,
-            departures,
-            missing,
-            ..
-        } = self;
-        let epoch = epoch(&departures);
         Roster {
-            people,
+            epoch: epoch(&self.departures),
+            people: self.people,
             about,
-            deleted,
-            valid,
-            lasting,
-            sparing,
-            accused,
-            actors,
+            deleted: self.deleted,
+            valid: self.valid,
+            lasting: self.lasting,
+            sparing: self.sparing,
+            accused: self.accused,
+            actors: self.actors,
             waived,
-            epoch,
-            departures,
-            missing,
+            departures: self.departures,
+            missing: self.missing,
+            lifted: self.lifted,
+            granting: self.granting,
         }
     }
 

@@ -39,6 +39,8 @@ pub(super) struct Stored {
     pub shared: Ids,
     /// This node's credential, presences, keyed messages and requests for direct messages.
     pub own: Ids,
+    /// The key that all readers then have.
+    pub key: Option<Secret>,
 }
 
 impl Publish {
@@ -89,6 +91,8 @@ pub(super) struct Draft<'a, E> {
     pub tried: Option<Byline>,
     /// The kept tries of its message, or of those that its account has reported.
     pub kept: Vec<Try>,
+    /// The key that its message goes under, though the room has [moved on](super::moves).
+    pub stopgap: Option<Secret>,
 }
 
 impl Room {
@@ -109,9 +113,12 @@ impl Room {
 
     /// Whether members would get a message that this node sent now.
     pub(super) fn is_ready_for_messages(&self, network: &Network) -> bool {
-        self.hears(&network.node)
-            && !self.lacks_credential(network)
-            && (self.address.kind != Kind::Private || self.keyring.is_ready())
+        self.knows_node(network) && (self.address.kind != Kind::Private || self.keyring.is_ready())
+    }
+
+    /// The same, but for the key.
+    pub(super) fn knows_node(&self, network: &Network) -> bool {
+        self.hears(&network.node) && !self.lacks_credential(network)
     }
 }
 
@@ -132,6 +139,7 @@ impl<'a, E> Draft<'a, E> {
             unverified: None,
             tried: None,
             kept: Vec::new(),
+            stopgap: None,
         }
     }
 
@@ -266,7 +274,7 @@ impl<'a, E> Draft<'a, E> {
             _ => None,
         };
         let (mut items, mut sealed, mut copies) = (Vec::new(), self.credentials, Vec::new());
-        let mut stored = Stored::default();
+        let mut stored = Stored { key, ..Stored::default() };
         stored.own.extend(sealed.iter().filter_map(|item| match item {
             Item::Credential(holder, it) if *holder == node => Some(packet::credential_id(it)),
             _ => None,

@@ -29,10 +29,17 @@ pub(super) enum Need {
 
 /// When the first page of a read was asked for.
 #[derive(Clone, Copy)]
-struct Start {
+pub(super) struct Start {
     number: u64,
     at: Now,
     caller: Option<AccountId>,
+}
+
+impl Start {
+    /// The monotonic clock may have stood still while the machine slept.
+    pub fn is_within(&self, now: Now, age: Duration) -> bool {
+        (now.instant - self.at.instant).max(now.wall - self.at.wall) < age
+    }
 }
 
 /// Where the topic ended, when that was [asked](Feed::has_all_so_far).
@@ -92,6 +99,11 @@ impl<E: Clone> Feed<E> {
 
     pub fn has_been_read(&self) -> bool {
         self.whole.is_some()
+    }
+
+    /// Of the last read that reached the end.
+    pub fn last_read(&self) -> Option<Start> {
+        self.whole
     }
 
     pub fn is_finished(&self) -> bool {
@@ -165,10 +177,7 @@ impl<E: Clone> Feed<E> {
     fn meets(&self, cx: &Cx<E>, number: u64, need: Need) -> bool {
         self.whole.is_some_and(|start| match need {
             Need::Any => true,
-            // The monotonic clock may have stood still while the machine slept.
-            Need::Within(age) => {
-                (cx.now.instant - start.at.instant).max(cx.now.wall - start.at.wall) < age
-            }
+            Need::Within(age) => start.is_within(cx.now, age),
             Need::New => start.number > number,
         })
     }

@@ -13,7 +13,7 @@ use base::{Identity, Instant, Stamp};
 use super::api::{Action, Done, Founding, Order, Output, Source, Ticket};
 use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
-use super::moves::LONGEST_WAIT;
+use super::moves::{LONGEST_WAIT, Stopgap};
 use super::plan::{Listed, Next, Outcome};
 use super::space::{LINGER, Space};
 use super::{Accounts, Cx, FRESH, Slot};
@@ -21,7 +21,9 @@ use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
 use crate::record::{About, Byline, Ids, Role, Signed};
 use crate::room::Carrier;
-use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope, Try};
+use crate::{
+    Account, AccountId, Error, KeyId, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope, Try,
+};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
@@ -75,6 +77,8 @@ pub(super) struct Job<E> {
     scopes: BTreeSet<Scope>,
     /// The tries that this has found of its message, or of those that its account has reported.
     kept: Vec<Try>,
+    /// The key that it publishes for its message.
+    key: Option<Stopgap>,
     stage: Stage<E>,
 }
 
@@ -192,14 +196,16 @@ impl<E> Job<E> {
         )
     }
 
-    /// Whether it has a message under way to a topic that the room has left. No later one may pass that.
-    fn is_straggler(&self, room: &Room) -> bool {
+    /// The key of the message that it has under way, if it has one.
+    fn key_in_flight(&self) -> Option<Option<KeyId>> {
         let (Some(Side::Sending), Stage::Publishing(_, rest, _)) = (self.side(), &self.stage)
         else {
-            return false;
+            return None;
         };
-        let current = room.keyring.current.as_ref().map(Secret::id);
-        rest.iter().any(|it| matches!(it.source, Source::Messages(_, key) if key != current))
+        rest.iter().find_map(|it| match it.source {
+            Source::Messages(_, key) => Some(key),
+            _ => None,
+        })
     }
 
     /// Whether it has its turn at the log. One that is over has it until its account is changed.
@@ -310,6 +316,7 @@ impl<E: Clone> Space<E> {
             renews: None,
             crowd: None,
             kept: Vec::new(),
+            key: None,
         });
         Ok(self.jobs.last_mut().expect("it is there"))
     }
@@ -391,7 +398,8 @@ impl<E: Clone> Space<E> {
         let mut turn = Turn::default();
         jobs.iter().for_each(|job| turn.update(job));
         let mut finished = Vec::new();
-        let mut is_send_held = jobs.iter().any(|job| job.is_straggler(&self.room));
+        let in_flight = BTreeSet::from_iter(jobs.iter().filter_map(Job::key_in_flight));
+        let (mut is_send_held, current) = (false, self.room.keyring.current.map(|it| it.id()));
         let (mut earlier, mut changing) = (BTreeSet::new(), BTreeSet::new());
         for job in &mut jobs {
             if job.is_waiting_change() && changing.contains(&job.account) {
@@ -405,6 +413,9 @@ impl<E: Clone> Space<E> {
                     continue;
                 }
             }
+            // No message may pass one that is under way to another topic.
+            let key = self.stopgap_for(cx, job.number).map(|it| it.id()).or(current);
+            is_send_held |= job.is_waiting_send() && in_flight.iter().any(|it| *it != key);
             if !(is_send_held && job.is_waiting_send()) {
                 let account = accounts.get(&job.account).ok_or(Error::NoAccount);
                 if let Err(error) = account.and_then(|it| self.advance(cx, job, it, &mut turn)) {
@@ -468,7 +479,11 @@ impl<E: Clone> Space<E> {
                         return Ok(());
                     }
                     let has_waited = cx.now.instant + PATIENCE >= job.deadline + LONGEST_WAIT;
-                    if job.is_waiting_send() && self.awaits_move(cx) && !has_waited {
+                    if job.is_waiting_send()
+                        && self.awaits_move(cx)
+                        && !has_waited
+                        && self.stopgap_for(cx, job.number).is_none()
+                    {
                         return Ok(());
                     }
                     job.crowd = self.crowd(job);
@@ -496,13 +511,19 @@ impl<E: Clone> Space<E> {
                     {
                         return Err(Error::NoMessage);
                     }
+                    let is_send = matches!(job.task, Task::Act(Action::Send { .. }));
+                    let stopgap = self.stopgap_for(cx, job.number).filter(|_| is_send);
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
+                    draft.stopgap = stopgap;
                     (draft.first_round, draft.kept) =
                         (job.first_round.take(), mem::take(&mut job.kept));
                     let next = draft.plan(&job.task, listed)?;
                     job.first_round = draft.first_round.take();
                     let (tried, publishes) = (draft.tried.take(), draft.finish()?);
+                    let key = publishes.iter().find_map(|it| it.completes.key).filter(|_| is_send);
+                    let made = |(key, read)| Stopgap { key, number: cx.number(), read };
+                    job.key = key.zip(self.log.last_read()).map(made);
                     if let Some(post) = tried {
                         let room = self.room.id;
                         cx.save(Slot::Tried(room, post.id), Some(base::codec::encode(&post)));
@@ -525,7 +546,10 @@ impl<E: Clone> Space<E> {
                         return Ok(());
                     }
                     None => match mem::replace(next, Next::PlanAgain) {
-                        Next::PlanAgain if job.first_round.is_none() => Stage::Waiting,
+                        Next::PlanAgain if job.first_round.is_none() => {
+                            self.stopgap = job.key.take().or(self.stopgap);
+                            Stage::Waiting
+                        }
                         Next::PlanAgain => job.begin_round(cx),
                         Next::Confirm(basis, done) => {
                             job.task = Task::Confirm(basis, done);
@@ -574,7 +598,10 @@ impl<E: Clone> Space<E> {
 
     fn writes_log(&self, cx: &Cx<E>, job: &Job<E>) -> bool {
         match job.task {
-            Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
+            Task::Act(Action::Send { .. }) => {
+                !self.room.is_ready_for_messages(&cx.network)
+                    && self.stopgap_for(cx, job.number).is_none()
+            }
             Task::Act(Action::Typing | Action::CatchUp | Action::Refresh)
             | Task::Look
             | Task::ReadLog(_)

@@ -2,16 +2,21 @@
 //!
 //! A key costs its maker and every other node a key exchange for each member. So once people have left, all wait
 //! until no more do, and then one node makes it. If that fails, whoever has a message does.
+//!
+//! People may go on leaving faster than a key is stored. So a key that a sender has made still serves the sends that
+//! had come by then, as a *stopgap*. Those cross the later departures, as they would on their way to the stores.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::{Instant, MessageId};
 
+use super::feed::Start;
 use super::jobs::Task;
 use super::space::Space;
-use super::{Accounts, Cx};
-use crate::{Kind, crypto};
+use super::{Accounts, Cx, FRESH};
+use crate::Kind;
+use crate::crypto::{self, Secret};
 
 /// In a smaller room, each sender makes the key at once.
 const LARGE: usize = 64;
@@ -29,9 +34,27 @@ pub(super) struct Move {
     anybody_at: Instant,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Stopgap {
+    pub key: Secret,
+    /// When it was planned, among the numbers of jobs.
+    pub number: u64,
+    /// The read of the log that it was planned on. Nobody has it whose removal was acknowledged before that.
+    pub read: Start,
+}
+
 impl<E: Clone> Space<E> {
+    /// The key for the send with this `number`, if it need not wait for a room that lacks one.
+    pub fn stopgap_for(&self, cx: &Cx<E>, number: u64) -> Option<Secret> {
+        let holds = |it: &Stopgap| number < it.number && it.read.is_within(cx.now, FRESH);
+        let is_needed = || !self.room.keyring.is_ready() && self.room.knows_node(&cx.network);
+        self.stopgap.filter(|it| holds(it) && is_needed()).map(|it| it.key)
+    }
+
     pub fn plan_move(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
         let (room, now) = (&self.room, cx.now.instant);
+        // No message may go to an older topic than the last one did.
+        self.stopgap.take_if(|_| room.keyring.is_ready());
         if room.address.kind != Kind::Private || room.keyring.current.is_some() {
             self.next_move = None;
             return;

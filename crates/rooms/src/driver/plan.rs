@@ -256,7 +256,7 @@ impl<'a, E> Draft<'a, E> {
         if !is_kept {
             self.check_sender()?;
         }
-        if !room.is_ready_for_messages(&self.cx.network) {
+        if self.stopgap.is_none() && !room.is_ready_for_messages(&self.cx.network) {
             self.prepare();
             return Ok(None);
         }
@@ -327,7 +327,8 @@ impl<'a, E> Draft<'a, E> {
     }
 
     fn to_messages(&self, payload: Bytes) -> Publish {
-        let (room, secret) = (self.room, self.room.keyring.current.as_ref());
+        let (room, secret) =
+            (self.room, self.stopgap.as_ref().or(self.room.keyring.current.as_ref()));
         let topic = room.address.messages(&self.cx.network, secret);
         Publish::new(Source::Messages(room.id, secret.map(Secret::id)), topic, payload)
     }
@@ -485,7 +486,8 @@ impl<'a, E> Draft<'a, E> {
     /// While nothing about `who` has changed, a retry is the same record. So a failed try that is stored
     /// late undoes nothing that has followed the retry.
     fn removal_salt(&self, who: AccountId) -> [u8; 16] {
-        let about = self.room.records().filter(|it| match &it.body.act {
+        let is_known = self.room.roster.accused.contains(&who) || self.person(who).has_had_grant();
+        let about = self.room.records().take_while(|_| is_known).filter(|it| match &it.body.act {
             Act::Grant { to, .. } | Act::Remove(Removal { who: to, .. }) => *to == who,
             _ => false,
         });
@@ -499,7 +501,13 @@ impl<'a, E> Draft<'a, E> {
 
     fn changes_of(&self, who: AccountId) -> impl Iterator<Item = RecordId> + use<'a, E> {
         let room = self.room;
-        let valid = room.roster.valid.iter().filter_map(|id| room.record(*id));
+        let has_acted = room.roster.actors.contains(&who) && self.person(who).has_had_grant();
+        let valid = room
+            .roster
+            .valid
+            .iter()
+            .take_while(move |_| has_acted)
+            .filter_map(|id| room.record(*id));
         valid.filter(move |it| it.author == who).map(|it| it.id)
     }
 

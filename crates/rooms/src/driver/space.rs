@@ -11,7 +11,7 @@ use super::entrance::Entrance;
 use super::expiry::Expiry;
 use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
-use super::moves::Move;
+use super::moves::{Move, Stopgap};
 use super::overtaking::Overtaking;
 use super::presences::Presences;
 use super::{Accounts, Cx, Slot};
@@ -50,6 +50,7 @@ pub(super) struct Space<E> {
     heard: BTreeSet<(KeyId, NodeId)>,
     pub jobs: Vec<Job<E>>,
     pub next_move: Option<Move>,
+    pub stopgap: Option<Stopgap>,
     pub overtaking: Overtaking,
     /// The first letter that was owed at the last upkeep.
     pub owed: Option<RecordId>,
@@ -90,6 +91,7 @@ impl<E: Clone> Space<E> {
             heard: BTreeSet::new(),
             jobs: Vec::new(),
             next_move: None,
+            stopgap: None,
             overtaking: Overtaking::default(),
             owed: None,
             patience: cx.jitter() / 3.0,

@@ -73,14 +73,12 @@ impl Room {
             && (has_news || !self.news.grants.is_empty() || !self.news.others.is_empty());
         let readers = if has_keys { readers() } else { Vec::new() };
         // A key may open a grant, whose holder's word for older keys then counts.
-        let mut has_grown = false;
+        let (mut has_grown, mut has_new_key) = (false, false);
         loop {
             for id in mem::take(&mut self.news.grants) {
                 has_grown |= !self.news.changes && self.judge_grant(id, &mut settled);
             }
-            for id in mem::take(&mut self.news.others) {
-                has_grown |= !self.news.changes && self.judge_other(id, &mut settled);
-            }
+            has_grown |= self.judge_others(&mut settled);
             if mem::take(&mut self.news.changes) {
                 self.news.deletions.clear();
                 has_news = true;
@@ -92,12 +90,13 @@ impl Room {
             if !has_keys || !self.unlock(network, &readers) {
                 break;
             }
-            has_grown = true;
+            has_new_key = true;
         }
         if has_keys {
             let known = mem::take(&mut self.keyring.checked);
             self.keyring = Keyring::of(&self.roster, self.records(), &self.secrets, &known);
             self.news.unsaved.extend((self.keyring.checked != known).then_some(Part::Checked));
+            self.drop_repeated_lists();
         }
         if has_news || has_keys {
             self.scanned += self.records.len();
@@ -119,8 +118,8 @@ impl Room {
         }
         settled.has_changed |= mem::take(&mut self.news.presences) || !settled.reviews.is_empty();
         self.news.keys = false;
-        if has_grown && mem::take(&mut self.has_skipped) {
-            settled.must_reread = true;
+        if (has_new_key || has_grown && self.has_shed) && mem::take(&mut self.has_skipped) {
+            (settled.must_reread, self.has_shed) = (true, false);
             (self.unopened, self.unopened_bytes) = Default::default();
             self.news.unsaved.insert(Part::Head);
         }
@@ -176,8 +175,11 @@ impl Room {
             // Whether a void link is passed on depends on its author's others.
             Act::Grant { role, .. } if *role != Role::Link => self.news.grants.push(record.id),
             Act::List(_) => self.news.others.push_front(record.id),
-            Act::Unban(_) => self.news.others.push_back(record.id),
-            Act::Remove(it) if it.who == record.author && self.address.kind == Kind::Private => {
+            Act::Unban(_) | Act::Remove(_) | Act::Describe { .. } => {
+                self.news.others.push_back(record.id)
+            }
+            Act::Community(_) => {
+                self.deeds.insert(record.id);
                 self.news.others.push_back(record.id)
             }
             Act::Key(_) | Act::OldKeys { .. } => self.recheck_keys(),
@@ -191,15 +193,18 @@ impl Room {
     pub(super) fn drop_record(&mut self, id: RecordId) {
         let Some((record, _)) = self.records.remove(&id) else { return };
         self.stored.remove(&id);
-        if let Act::Presence(presence) = &record.body.act {
-            let all = self.presences.entry(record.author).or_default();
-            all.remove(&(presence.version, id));
-            if all.is_empty() {
-                self.presences.remove(&record.author);
+        self.deeds.remove(&id);
+        match &record.body.act {
+            Act::Presence(presence) => {
+                let all = self.presences.entry(record.author).or_default();
+                all.remove(&(presence.version, id));
+                if all.is_empty() {
+                    self.presences.remove(&record.author);
+                }
+                self.news.presences = true;
             }
-            self.news.presences = true;
-        } else {
-            self.news.changes = true;
+            Act::Key(_) | Act::OldKeys { .. } => self.recheck_keys(),
+            _ => self.news.changes = true,
         }
         self.news.unsaved.insert(Part::Record(id));
     }
@@ -304,46 +309,83 @@ impl Room {
         self.judged += 1;
         let counts = verdict == Some(true);
         settled.reviews.extend(counts.then_some(Scope::Author(to)));
-        if counts && !self.stored.contains_key(&id) {
-            self.unconfirmed.insert(id);
-            self.unconfirmed_moves.extend(record.is_plain().then_some(id));
+        if counts {
+            self.note_unconfirmed(id);
         }
         counts
     }
 
-    /// The same for one of the [`others`](News::others).
-    fn judge_other(&mut self, id: RecordId, settled: &mut Settled) -> bool {
-        let Self { records, roster, .. } = self;
+    /// The same for the [`others`](News::others).
+    fn judge_others(&mut self, settled: &mut Settled) -> bool {
+        let (departures, about) = (self.roster.departures(), self.roster.about.clone());
+        let (was_open, mut has_deeds, mut has_grown) = (self.is_open(), false, false);
+        for id in mem::take(&mut self.news.others) {
+            if self.news.changes {
+                break;
+            }
+            let verdict = self.judge_other(id, settled, &mut has_deeds);
+            (self.news.changes, self.judged) = (verdict.is_none(), self.judged + 1);
+            if verdict == Some(true) {
+                has_grown = true;
+                self.note_unconfirmed(id);
+            }
+        }
+        if departures != self.roster.departures() {
+            self.roster.renew_epoch();
+        }
+        settled.reviews.extend((was_open != self.is_open()).then_some(Scope::All));
+        settled.has_changed |= about != self.roster.about;
+        if has_deeds && !self.news.changes {
+            self.judged += self.deeds.len();
+            self.judge_community(settled);
+        }
+        has_grown
+    }
+
+    /// `None` if it cannot be judged alone. It sets `has_deeds` if the community may be another now.
+    fn judge_other(
+        &mut self,
+        id: RecordId,
+        settled: &mut Settled,
+        has_deeds: &mut bool,
+    ) -> Option<bool> {
+        let Self { records, roster, community, .. } = self;
         let (record, act) =
             (&records[&id].0, |id: &RecordId| records.get(id).map(|it| &it.0.body.act));
-        let verdict = match &record.body.act {
+        let list = |id: &_| if let Some(Act::List(ids)) = act(id) { Some(ids) } else { None };
+        match &record.body.act {
             Act::List(_) => roster.add_list(record),
+            Act::Describe { version, about } => roster.add_description(record, *version, about),
+            Act::Remove(removal) => {
+                let counts = match removal.who == record.author {
+                    // A void one may have to be passed on, which only a private room looks for at once.
+                    true if self.address.kind != Kind::Private => None,
+                    true => roster.add_resignation(record, list),
+                    false => roster.add_removal(record, removal, list),
+                }?;
+                settled.reviews.extend(counts.then_some(Scope::Author(removal.who)));
+                // A community counts no report of one who is banned.
+                let mut reports = community.iter().flat_map(|it| &it.reports);
+                *has_deeds |= counts && reports.any(|it| it.by == removal.who);
+                Some(counts)
+            }
             Act::Unban(bans) => {
-                let (counts, reviews) = (roster.add_unban(record), settled.reviews.len());
+                let counts = roster.add_order(record);
                 for ban in bans.iter().filter(|_| counts) {
-                    if let Some(Act::Remove(removal)) = act(ban)
-                        && roster.lift(removal.who, *ban)
-                    {
-                        settled.reviews.push(Scope::Author(removal.who));
+                    let who =
+                        if let Some(Act::Remove(it)) = act(ban) { Some(it.who) } else { None };
+                    if roster.lift(who, *ban) {
+                        settled.reviews.extend(who.map(Scope::Author));
+                        *has_deeds |= community.is_some();
                     }
                 }
-                self.unconfirmed.extend((counts && !self.stored.contains_key(&id)).then_some(id));
-                // A community counts the reports of one who is no longer banned.
-                (self.community.is_none() || settled.reviews.len() == reviews).then_some(counts)
+                Some(counts)
             }
             _ => {
-                let list =
-                    |id: &_| if let Some(Act::List(ids)) = act(id) { Some(ids) } else { None };
-                let verdict = roster.add_resignation(record, list);
-                settled
-                    .reviews
-                    .extend((verdict == Some(true)).then_some(Scope::Author(record.author)));
-                verdict
+                *has_deeds = true;
+                Some(roster.add_order(record))
             }
-        };
-        self.news.changes = verdict.is_none();
-        self.judged += 1;
-        verdict == Some(true)
+        }
     }
 
     /// No other verdict rests on a deletion, so the room need not be judged anew. Returns whether it counts.
@@ -387,11 +429,15 @@ impl Room {
         settled.reviews.extend(messages.into_iter().map(Scope::Message));
         settled.reviews.extend((was_open != self.is_open()).then_some(Scope::All));
         settled.has_changed |= before.about != self.roster.about;
+        self.judge_community(settled);
+        !self.roster.valid.is_subset(&before.valid)
+    }
+
+    fn judge_community(&mut self, settled: &mut Settled) {
         if self.address.kind.is_public() {
-            let records = self.records.values().map(|(record, it)| (record, it.sent_at));
-            let community = Community::of(&self.roster, records);
+            let deeds = self.deeds.iter().map(|id| &self.records[id]);
+            let community = Community::of(&self.roster, deeds.map(|(it, by)| (it, by.sent_at)));
             settled.has_changed |= mem::replace(&mut self.community, community) != self.community;
         }
-        !self.roster.valid.is_subset(&before.valid)
     }
 }

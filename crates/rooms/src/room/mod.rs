@@ -52,6 +52,8 @@ pub struct Room {
     unopened_bytes: usize,
     /// Something of the log was let go that may matter later.
     has_skipped: bool,
+    /// That may have been a record, which a new verdict can make count. A sealed item takes a new key.
+    has_shed: bool,
     /// The latest time in its topics. Stores bound it, which they do not this node's clock.
     pub(crate) latest: Stamp,
     /// The network held nothing of the room from before this time, when it was last asked.
@@ -66,6 +68,8 @@ pub struct Room {
     pub(crate) roster: Roster,
     pub(crate) keyring: Keyring,
     community: Option<Community>,
+    /// The records that it is made of.
+    deeds: Ids,
     /// The records that those two rest on, and that have only been read.
     pub(crate) unconfirmed: Ids,
     /// Those of them that may have moved the room.
@@ -91,7 +95,7 @@ struct News {
     changes: bool,
     grants: Vec<RecordId>,
     deletions: Vec<RecordId>,
-    /// Unbans, and resignations with their lists, which come first.
+    /// The rest of those that may be judged alone. Lists come first.
     others: VecDeque<RecordId>,
     keys: bool,
     nodes: bool,
@@ -112,6 +116,7 @@ impl Room {
             unopened: VecDeque::new(),
             unopened_bytes: 0,
             has_skipped: false,
+            has_shed: false,
             latest: Stamp(0),
             expired: Stamp(0),
             tombstones: BTreeMap::new(),
@@ -120,6 +125,7 @@ impl Room {
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),
             community: None,
+            deeds: Ids::new(),
             unconfirmed: Ids::new(),
             unconfirmed_moves: Ids::new(),
             judged: 0,

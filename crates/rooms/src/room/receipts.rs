@@ -54,10 +54,19 @@ impl Room {
     }
 
     pub(super) fn find_unconfirmed_moves(&self) -> Ids {
-        let moves = |it: &&Signed<Change>| {
-            it.is_plain() && !matches!(it.body.act, Act::Key(_) | Act::Unban(_))
-        };
-        self.only_read(&self.unconfirmed).filter(moves).map(|it| it.id).collect()
+        self.only_read(&self.unconfirmed).filter(|it| may_move(it)).map(|it| it.id).collect()
+    }
+
+    /// This change has come to count, and so have its lists.
+    pub(super) fn note_unconfirmed(&mut self, id: RecordId) {
+        let mut ids = Ids::from([id]);
+        if let Act::Remove(removal) = &self.records[&id].0.body.act {
+            ids.extend(removal.changes.iter().chain(&removal.messages));
+        }
+        for (id, moves) in Vec::from_iter(self.only_read(&ids).map(|it| (it.id, may_move(it)))) {
+            self.unconfirmed.insert(id);
+            self.unconfirmed_moves.extend(moves.then_some(id));
+        }
     }
 
     pub(super) fn find_unconfirmed(&self) -> Ids {
@@ -102,4 +111,8 @@ impl Room {
         }
         by_author.into_values().filter(|it| it.len() <= MAX_VOID).flatten().collect()
     }
+}
+
+fn may_move(record: &Signed<Change>) -> bool {
+    record.is_plain() && !matches!(record.body.act, Act::Key(_) | Act::Unban(_))
 }

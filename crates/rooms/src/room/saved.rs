@@ -61,7 +61,7 @@ impl Room {
 
     pub(crate) fn load_head(value: &[u8]) -> Option<Self> {
         let (address, has_skipped) = decode(value)?;
-        Some(Self { has_skipped, ..Self::new(address) })
+        Some(Self { has_skipped, has_shed: has_skipped, ..Self::new(address) })
     }
 
     /// `None` if it is damaged.

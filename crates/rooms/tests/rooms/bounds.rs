@@ -339,14 +339,36 @@ fn an_unban_costs_the_same_however_long_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "the whole log was judged again")]
 fn a_ban_costs_the_same_however_long_the_log() {
     let cost = cost_of_ten(|rng| {
         let (who, sanction) = (AccountId(base::NodeId(rng.bytes())), record::Sanction::Ban);
         let (changes, messages, salt) = Default::default();
         record::Act::Remove(record::Removal { who, sanction, changes, messages, salt })
     });
-    assert!(cost < 1000, "the whole log was judged again");
+    assert_eq!(cost, 10);
+}
+
+#[test]
+fn a_description_or_a_rule_costs_the_same_however_long_the_log() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let strangers = (0..2).map(|half| (0..=250).map(move |it| [half, it].repeat(16)));
+    for half in strangers {
+        let who = half.map(|it| AccountId(base::NodeId(it.try_into().unwrap())));
+        world.act(ada, room, Action::Ban(who.collect()));
+    }
+    let cost = |world: &mut World| {
+        world.run(SECOND);
+        let room = world.nodes[bob.node].driver.room(bob.id, room).unwrap();
+        room.judged + room.scanned
+    };
+    let before = cost(&mut world);
+    let (name, description, open) = (Some("the shed".into()), None, None);
+    world.act(ada, room, Action::Describe { name, description, open });
+    world.act(ada, room, Action::Community(Order::TimeOut(bob.id, RETENTION)));
+    world.act(bob, room, Action::Refresh);
+    assert!(matches!(world.try_to(bob, room, send("hi")), Err(Error::TimedOut(_))));
+    assert!(cost(&mut world) - before < 10);
 }
 
 /// A public room with so many more members on its owner's node.

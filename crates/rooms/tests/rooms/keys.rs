@@ -1,5 +1,7 @@
 //! Moving a private room, and what a message costs.
 
+use std::collections::BTreeMap;
+
 use rooms::record::Role;
 use rooms::*;
 
@@ -312,4 +314,90 @@ fn a_sender_makes_the_key_if_the_chosen_node_does_not() {
         world.act(*leaver, room, Action::Leave);
         world.say(all[0], room, "hi");
     }
+}
+
+#[test]
+fn sends_go_through_in_order_while_people_leave_faster_than_a_key_is_stored() {
+    let (mut world, room, all) = large_room();
+    let (ada, bob) = (all[0], all[1]);
+    let (mut sends, mut texts, mut gone) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, leaver) in all[5..].iter().filter(|it| it.node != ada.node).enumerate() {
+        if index % 4 == 0 {
+            texts.push(format!("hello {index}"));
+            sends.push((
+                world.start(ada, Request::In(room, send(&texts[texts.len() - 1]))),
+                world.now,
+            ));
+        }
+        let leave = world.start(*leaver, Request::In(room, Action::Leave));
+        gone.push((Modified::of(&world, *leaver, room), leave));
+        for _ in 0..5 {
+            world.nodes[ada.node].stall = SECOND / 2;
+            world.run(SECOND / 20);
+        }
+    }
+    let sent = Vec::from_iter(sends.into_iter().map(|(it, at)| (world.finish(it).unwrap(), at)));
+    world.run(FRESH);
+    let times =
+        BTreeMap::from_iter(world.shown(bob.node, room).iter().map(|it| (text_of(it), it.sent_at)));
+    assert!(Vec::from_iter(texts.iter().map(|it| times[it.as_str()])).is_sorted());
+    for (mut leaver, leave) in gone.into_iter().step_by(8) {
+        let (readable, left) = (leaver.can_read(&world), world.answers[&leave].1);
+        let mut later = sent.iter().filter(|it| it.1 > left + SECOND / 2);
+        assert!(!later.any(|it| matches!(it.0, Done::Sent(id) if readable.contains(&id))));
+    }
+}
+
+fn ban_strangers(numbers: std::ops::Range<u16>) -> Action {
+    let id = |it: u16| AccountId(base::NodeId(it.to_le_bytes().repeat(16).try_into().unwrap()));
+    Action::Ban(numbers.map(id).collect())
+}
+
+/// How many publishes the pages of that node have had of the room's log, and how many that has.
+fn log_reads(world: &World, who: Who, room: RoomId) -> (usize, usize) {
+    let log = world.account(who).rooms[&room].address.log(world.network()).id();
+    (world.nodes[who.node].read[&log], world.topics[&log].len())
+}
+
+#[test]
+fn with_thousands_of_keys_a_node_keeps_few_lists_and_one_that_cannot_open_them_reads_none_again() {
+    let (mut world, all @ [ada, mal]) = World::of(["Ada", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.say(ada, room, "first");
+    let (mut modified, mut rng) = (Modified::of(&world, ada, room), crypto::Rng::new([1; 32]));
+    let (under, used) = (modified.secrets[0].id(), world.shown(ada.node, room)[0].sent_at);
+    world.act(ada, room, remove(mal));
+    for _ in 0..5 {
+        let keys = (0..700).map(|_| (crypto::Secret(rng.bytes()), used)).collect();
+        modified.publish(&mut world, record::Act::OldKeys { under, keys });
+    }
+    world.run(SECOND);
+    (0..24).for_each(|it| _ = world.act(ada, room, ban_strangers(it..it + 1)));
+    let (read, publishes) = log_reads(&world, mal, room);
+    assert!(read < publishes / 2, "{read} of {publishes}");
+    let held: usize = world.nodes[ada.node].disk.values().map(Vec::len).sum();
+    assert!(held < 1 << 20, "{held} bytes");
+
+    world.restart(ada.node);
+    world.admit(ada, room, mal);
+    world.say(ada, room, "last");
+    world.all_see(&all, room, &["first", "last"]);
+}
+
+#[test]
+fn the_keys_that_many_removals_call_for_are_no_flood() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Private, &[ada]);
+    world.act(ada, room, ban_strangers(0..500));
+    let (mut modified, mut rng) = (Modified::of(&world, ada, room), crypto::Rng::new([1; 32]));
+    for _ in 0..1200 {
+        let copies = (0..50).map(|_| (rng.bytes(), vec![0; 1200].into())).collect();
+        let (id, epoch) = (modified.secrets[0].id(), base::MessageId(rng.bytes()));
+        modified.publish(&mut world, record::Act::Key(record::Key { id, epoch, copies }));
+    }
+    world.run(SECOND);
+    let (before, _) = log_reads(&world, ada, room);
+    world.act(ada, room, ban_strangers(500..501));
+    world.say(ada, room, "hello");
+    assert!(log_reads(&world, ada, room).0 - before < 10);
 }

@@ -50,6 +50,8 @@ pub struct Node {
     /// Each of its reads waits so long for its turn.
     pub queue: Duration,
     pub reads: usize,
+    /// How many publishes of each topic its pages have had.
+    pub read: BTreeMap<TopicId, usize>,
     /// Those of more than one message.
     pub lists: usize,
     pub mishap: Option<Mishap>,
@@ -162,6 +164,7 @@ impl World {
             stall: Duration::ZERO,
             queue: Duration::ZERO,
             reads,
+            read: BTreeMap::new(),
             lists: 0,
             mishap: None,
         });
@@ -426,6 +429,7 @@ impl World {
                     true => held(all.len()).min_by_key(|it| it.key).into_iter().cloned().collect(),
                     false => held(end).cloned().collect(),
                 };
+                *node.read.entry(topic).or_default() += messages.len();
                 self.rng.shuffle(&mut messages);
                 let page = Page {
                     messages,

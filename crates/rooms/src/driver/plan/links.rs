@@ -74,6 +74,9 @@ impl<E> Draft<'_, E> {
 
     /// Closes the links that the last record would open, by voiding their removals. That goes before it.
     pub fn keep_links_closed(&mut self) {
+        if self.room.address.kind != Kind::Private {
+            return;
+        }
         let (room, after) = (self.room, self.roster_after());
         let opened = after.holders().filter(|(id, role)| {
             *role == Role::Link && room.roster.person(*id).role() != Some(Role::Link)
