@@ -1,13 +1,14 @@
 //! Keeps the rooms' messages as the driver judges them. It owns `rooms.db`.
 //!
 //! A removal or a backlog can concern millions of posts, so they are reviewed or placed in the room's turns.
-//! Until that is done the room is *busy*: it takes in nothing, and calls that would show it wait.
+//! Until that is done the room is *busy*: it takes in nothing, and calls that would show it wait. Those that show
+//! other rooms too stop waiting once a review is *overdue*.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use base::{Map, Stamp};
+use base::{Instant, Map, Stamp};
 use chat_store::record_copy::{self, RecordCopy};
 use chat_store::timeline::{Kept, Room, Timeline};
 use rooms::record::Content;
@@ -17,6 +18,8 @@ use crate::channel_marks::ChannelMarks;
 use crate::host::{Driver, Host};
 use crate::wrapping;
 
+const OVERDUE: Duration = Duration::from_secs(2);
+
 pub struct Messages {
     /// It is written once more before the timeline closes its file.
     record_copy: RecordCopy,
@@ -24,6 +27,8 @@ pub struct Messages {
     pub channel_marks: ChannelMarks,
     /// The rooms whose backlogs or read marks are being placed.
     placing: BTreeSet<RoomId>,
+    /// Those with a review, each with the first tick that has found it, and whether it is overdue.
+    reviews: Map<RoomId, (Instant, bool)>,
     /// Those whose first reads since the start have brought it all their messages.
     read: BTreeSet<RoomId>,
     /// The timeline's numbers at which these last changed, if they have since the start.
@@ -74,6 +79,7 @@ impl Messages {
             room_changes,
             account_changes,
             first_joins: Map::default(),
+            reviews: Map::default(),
             last_room_change,
             started,
         })
@@ -219,6 +225,32 @@ impl Messages {
             return Ok(());
         }
         self.timeline.review_next(room, |all| driver.shows(room, all))
+    }
+
+    /// Returns the rooms whose reviews are overdue by `now`.
+    pub fn find_overdue(&mut self, now: Instant) -> Vec<RoomId> {
+        self.reviews.retain(|room, _| self.timeline.unreviewed.contains(room));
+        for room in &self.timeline.unreviewed {
+            let (since, is_overdue) = self.reviews.entry(*room).or_insert((now, false));
+            *is_overdue = now >= *since + OVERDUE;
+        }
+        self.reviews.keys().copied().filter(|it| self.is_overdue(*it)).collect()
+    }
+
+    pub fn is_overdue(&self, room: RoomId) -> bool {
+        self.timeline.unreviewed.contains(&room) && self.reviews.get(&room).is_some_and(|it| it.1)
+    }
+
+    /// Hides the post in this `row` now, if an overdue review is about to.
+    pub fn review_early(&mut self, driver: &Driver, room: RoomId, row: i64) -> Result<()> {
+        if !self.is_overdue(room) {
+            return Ok(());
+        }
+        let kept = self.timeline.row(room, row)?;
+        if kept.is_shown && !self.stays_shown(driver, &kept) {
+            self.timeline.review_one(room, kept.message.post.id, |all| driver.shows(room, all))?;
+        }
+        Ok(())
     }
 
     /// Tells the driver if the post's author has deleted it, by a record that a flood has put out of its memory.

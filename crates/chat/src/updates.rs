@@ -136,11 +136,14 @@ impl News {
         let recounted = BTreeSet::from_iter(counts.marked_after(asker.account, after).chain(ruled));
         let rooms =
             pass_closed(model, asker, after, |room| is_account_new || recounted.contains(&room))?;
-        let view = View::new(model, asker);
 
         let found;
         (found, updates.cursor) =
-            view.timeline.news_for(asker.account, &rooms, after, MAX_POSTS)?;
+            model.messages.timeline.news_for(asker.account, &rooms, after, MAX_POSTS)?;
+        for &(_, room, row) in &found {
+            model.messages.review_early(&model.driver, room, row)?;
+        }
+        let view = View::new(model, asker);
         let (mut bytes, mut told) = (0, Told::new());
         for (number, room, row) in found {
             let kept = view.timeline.borrow_row(room, row)?;
@@ -176,7 +179,10 @@ impl News {
             }
         }
         asker.charge(bytes);
-        updates.more = updates.cursor < last;
+        let is_overdue = |room: &RoomId| {
+            view.messages.is_overdue(*room) && view.open_rooms().any(|it| it == *room)
+        };
+        updates.more = updates.cursor < last || view.timeline.unreviewed.iter().any(is_overdue);
         if let Some(time) = resumes.filter(|_| updates.more) {
             let resuming = self.resuming.entry(asker.account).or_default();
             resuming.truncate(MAX_RESUMING);

@@ -62,6 +62,10 @@ impl Host {
         self.shown.save(self.cpu.lock().now.wall);
     }
 
+    pub fn set_slowness(&self, slowness: u64) {
+        self.cpu.lock().slowness = slowness;
+    }
+
     pub fn busy_until(&self) -> Instant {
         self.cpu.lock().now.instant
     }

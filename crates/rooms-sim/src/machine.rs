@@ -138,6 +138,11 @@ impl Machine {
         }
     }
 
+    pub fn set_slowness(&mut self, slowness: u64) {
+        self.slowness = slowness;
+        self.process.iter().for_each(|it| it.host.set_slowness(slowness));
+    }
+
     pub fn is_down(&self) -> bool {
         self.process.is_none()
     }

@@ -183,9 +183,9 @@ impl Town {
         std::mem::take(&mut self.machine(node).work)
     }
 
-    /// From the node's next start, each look at its clock takes up to so long, so its rounds have few turns.
+    /// From now on each look at the node's clock takes up to so long, so its rounds have few turns.
     pub fn slow_down(&self, node: Node, look: Duration) {
-        self.machine(node).slowness = look.as_micros() as u64;
+        self.machine(node).set_slowness(look.as_micros() as u64);
     }
 
     pub fn is_down(&self, node: Node) -> bool {

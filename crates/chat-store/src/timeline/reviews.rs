@@ -53,6 +53,16 @@ impl Timeline {
         }
     }
 
+    /// Does one post of that ahead of the others.
+    pub fn review_one(
+        &mut self,
+        room: RoomId,
+        post: RecordId,
+        shows: impl Fn(&[Try]) -> Option<RecordId>,
+    ) -> Result<()> {
+        self.review_part(room, Scope::Message(post), 0, &shows).map(drop)
+    }
+
     fn put_off(&mut self, room: RoomId, scope: Scope, after: i64) -> Result<()> {
         self.unreviewed.insert(room);
         let row = (self.room(room).key, codec::encode(&scope), after);

@@ -229,7 +229,7 @@ impl Engine {
                 .answer(reply, Ok(Json { cursor: Some((cursor, more)), ..Json::new(updates) }));
         };
         let errand = Errand { user: Some(asker.user), call, reply, follows: false };
-        match more {
+        match more && cursor < self.model.messages.timeline.number() {
             true => self.queue_errand(errand),
             false => {
                 let now = self.model.clock().instant();
@@ -377,21 +377,33 @@ impl Engine {
         Ok(())
     }
 
-    /// The room is no longer busy.
+    /// The room is no longer busy, or else its review is overdue.
     pub(super) fn release(&mut self, room: RoomId) -> anyhow::Result<()> {
-        let free = self.held.extract_if(.., |(rooms, _)| rooms.remove(&room) && rooms.is_empty());
-        Vec::from_iter(free).into_iter().try_for_each(|(_, held)| match held {
-            Held::Call(errand) => self.dispatch(*errand, true),
-            Held::Answer(number, done) => self.conclude(number, done),
-        })
+        let is_over = !self.model.messages.is_busy(room);
+        let free = self.held.extract_if(.., |(rooms, held)| {
+            (is_over || matches!(held, Held::Call(it) if shows_all_rooms(&it.call)))
+                && rooms.remove(&room)
+                && rooms.is_empty()
+        });
+        for (_, held) in Vec::from_iter(free) {
+            match held {
+                Held::Call(errand) => self.queue_released(*errand),
+                Held::Answer(number, done) => self.conclude(number, done)?,
+            }
+        }
+        Ok(())
     }
+}
+
+fn shows_all_rooms(call: &Call) -> bool {
+    matches!(call, Call::Me {} | Call::Updates { .. } | Call::LiveUpdates { .. })
 }
 
 /// The rooms whose reviews `call` must wait for. One that begins later is of a change that came
 /// after the call, and to wait for those too could last for ever.
 fn awaited_reviews(view: View, call: &Call) -> BTreeSet<RoomId> {
     let name = match call {
-        Call::Me {} | Call::Updates { .. } | Call::LiveUpdates { .. } => None,
+        _ if shows_all_rooms(call) => None,
         Call::Search(search) => search.room.as_ref(),
         Call::Messages(query) => Some(&query.room),
         Call::MarkRead { room, .. } | Call::Reports { room, .. } => Some(room),
@@ -399,6 +411,7 @@ fn awaited_reviews(view: View, call: &Call) -> BTreeSet<RoomId> {
     };
     let is_shown = |room: &RoomId| {
         view.driver.room(view.asker.account, *room).is_ok()
+            && !(shows_all_rooms(call) && view.messages.is_overdue(*room))
             && name.is_none_or(|it| view.find_room(it).ok() == Some(*room))
     };
     view.timeline.unreviewed.iter().copied().filter(is_shown).collect()

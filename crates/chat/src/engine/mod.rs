@@ -174,6 +174,8 @@ impl Engine {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.tick()?;
+            let overdue = self.model.messages.find_overdue(now);
+            overdue.into_iter().try_for_each(|room| self.release(room))?;
         }
         self.drain()?;
         self.work_a_round()?;

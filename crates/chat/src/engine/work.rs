@@ -37,6 +37,8 @@ pub enum Party {
 
 pub enum Work {
     Call(Errand),
+    /// One that has waited for a busy room. Thousands may have.
+    Released(Errand),
     /// With the number of its call.
     Reply(u64, mesh::Reply),
     /// This stream has ended here.
@@ -57,6 +59,12 @@ impl Work {
     }
 }
 
+impl Errand {
+    fn party(&self) -> Party {
+        Party::User(self.user.as_ref().map(|it| it.number))
+    }
+}
+
 impl Engine {
     pub fn take_errand(&mut self, errand: Errand) {
         let (Model { accounts, messages, .. }, user) = (&self.model, errand.user.as_ref());
@@ -70,8 +78,11 @@ impl Engine {
     }
 
     pub(super) fn queue_errand(&mut self, errand: Errand) {
-        let party = Party::User(errand.user.as_ref().map(|it| it.number));
-        self.queue(party, Work::Call(errand), 0);
+        self.queue(errand.party(), Work::Call(errand), 0);
+    }
+
+    pub(super) fn queue_released(&mut self, errand: Errand) {
+        self.queue(errand.party(), Work::Released(errand), 0);
     }
 
     /// The core's reply to what the host was [given](crate::Host::submit).
@@ -206,6 +217,7 @@ impl Engine {
             (taken, time) = if is_of_log { (taken, for_log) } else { (taken + bytes, TURN) };
             match work {
                 Work::Call(errand) => self.dispatch(errand, false)?,
+                Work::Released(errand) => self.dispatch(errand, true)?,
                 Work::Reply(number, reply) => self.on_reply(number, reply),
                 Work::Overrun(number) => self.model.uplink.end_cut(&mut self.model.driver, number),
                 Work::List(ticket, room, scope, after) => self.list(ticket, room, scope, after)?,

@@ -235,7 +235,10 @@ impl Unread {
     pub fn arrive_in_all(&mut self, model: &mut Model, account: AccountId) -> Result<()> {
         let rooms = model.driver.account(account).into_iter().flat_map(|it| it.rooms.keys());
         let rooms = Vec::from_iter(rooms.copied());
-        model.messages.timeline.close_all_but(&rooms, account)?;
+        // Its list may lack rooms until then, and no cursor of its moves. Each would be owed all that came meanwhile.
+        if model.driver.account(account).is_none_or(|it| !it.is_catching_up) {
+            model.messages.timeline.close_all_but(&rooms, account)?;
+        }
         rooms.into_iter().try_for_each(|room| {
             self.arrive(model, account, room)?;
             make_up(model, account, room)

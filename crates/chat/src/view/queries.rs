@@ -99,7 +99,12 @@ impl View<'_> {
         let interruption = self.uplink.hold_up(room).map(|reason| reason.to_string());
         let flood =
             || Some(rooms::Error::<Refusal>::Flooded(self.driver.flooder(room)?).to_string());
-        interruption.or_else(flood).or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
+        let problem = "the node is still hiding or showing many of this room's messages";
+        let review = || self.messages.is_overdue(room).then(|| problem.into());
+        interruption
+            .or_else(flood)
+            .or_else(review)
+            .or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
     }
 
     /// With a `text`, only those who have that in their names or at the start of their ids.

@@ -1,9 +1,10 @@
 //! Large rooms. No job may cost a node its members times their messages, and a long one takes many rounds.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use rooms_sim::{Person, Town};
+use rooms_sim::{Person, Town, each, text};
 use serde_json::json;
 
 use crate::community::{Garden, counts};
@@ -132,4 +133,44 @@ fn after_a_lost_file_marks_are_placed_a_few_in_a_round_and_none_costs_the_rooms_
     let (few, many) = (rebuild(1), rebuild(1 + MEMBERS));
     assert!((many.total - few.total) / MEMBERS < MESSAGES, "{few:?} {many:?}");
     assert!(many.largest_round < 2 * few.largest_round, "{few:?} {many:?}");
+}
+
+#[test]
+fn a_long_purge_holds_up_no_members_other_room_and_shows_her_nothing_that_it_takes() {
+    const MESSAGES: usize = 6000;
+    Town::run(network(), async |town| {
+        let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
+        let spammer = garden.join(&town, RELAYS[0], "spammer").await;
+        let shed = text(&ada.call("create", json!({ "name": "Shed" })).await["room"]);
+        bob.call("join", ada.call("link", json!({ "room": shed })).await).await;
+        garden.flood(&spammer, "buy", MESSAGES - 100).await;
+        town.sleep(SOON).await;
+        let mut after = bob.me().await["cursor"].clone();
+        garden.flood(&spammer, "buy", 100).await;
+        town.sleep(SOON).await;
+        town.slow_down(bob.node, Duration::from_millis(100));
+        garden.call(ada, "purge", json!({ "who": spammer.id().await })).await;
+        ada.say(&shed, "hello").await;
+        town.sleep(SOON).await;
+
+        let me = bob.try_once("me", json!({})).await.unwrap();
+        assert_eq!(each(&me["rooms"], "held_up").len(), 1, "{me}");
+        let (mut deleted, mut texts) = (BTreeSet::new(), Vec::new());
+        loop {
+            let updates = bob.try_once("updates", json!({ "after": after })).await.unwrap();
+            deleted.extend(each(&updates["deleted"], "id"));
+            texts.extend(
+                each(&updates["messages"], "text").into_iter().map(|it| (it, deleted.len())),
+            );
+            after = updates["cursor"].clone();
+            if updates["more"] == false {
+                break;
+            }
+        }
+        assert_eq!(deleted.len(), MESSAGES);
+        assert!(
+            matches!(&texts[..], [(text, at)] if text == "hello" && *at < MESSAGES / 2),
+            "{texts:?}"
+        );
+    });
 }
