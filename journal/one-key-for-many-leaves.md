@@ -18,4 +18,4 @@ A node's leaves also took turns, and each had the whole log judged again.
 
 **What lost.** Sending under the old key for a few seconds after a leave would need no wait at all. But a node knows only that the leave came after its last whole read, which may be 5 s old already, and the leaver would read on.
 
-**What is left.** Leaves that never pause for as long as a key takes still starve sends. A ban, a description or a community's record still has the whole log judged: `a_ban_costs_the_same_…` is expected to fail.
+**What was left.** Leaves that never paused [starved sends](a-key-serves-the-sends-that-waited.md), and a ban had [the whole log judged](a-ban-is-judged-alone.md).

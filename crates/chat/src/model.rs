@@ -21,6 +21,9 @@ use crate::notes::Notes;
 use crate::uplink::{Uplink, network};
 
 const KEEP_FOLLOWERS: Duration = Duration::from_secs(10);
+/// So many followers are found anew only after a pause, even if they change. Otherwise each join would cost them all.
+const MANY_FOLLOWERS: usize = 1000;
+const PAUSE_A_FOLLOWER: Duration = Duration::from_micros(20);
 
 type Followers = Rc<[Arc<User>]>;
 
@@ -120,9 +123,18 @@ impl Model {
 
     /// Those of this room may have changed, or with `None` those of any.
     pub fn forget_followers(&mut self, room: Option<RoomId>) {
+        let now = self.clock().instant();
+        let stays = |(until, all): &mut (base::Instant, Followers)| {
+            *until = (*until).min(now + PAUSE_A_FOLLOWER * all.len() as u32);
+            all.len() >= MANY_FOLLOWERS
+        };
         match room {
+            Some(room) if self.followers.get_mut(&room).is_some_and(stays) => {}
             Some(room) => _ = self.followers.remove(&room),
-            None => self.followers = HashMap::default(),
+            None => {
+                self.followers.retain(|_, it| stays(it));
+                self.followers.shrink_to_fit();
+            }
         }
     }
 

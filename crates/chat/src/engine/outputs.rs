@@ -10,7 +10,6 @@ use rooms::{AccountId, Done, Entered, Output, RecordId, RoomId, Ticket};
 
 use super::Engine;
 use crate::model::Model;
-use crate::unread::make_up;
 
 impl Engine {
     pub(super) fn drain(&mut self) -> Result<()> {
@@ -88,8 +87,7 @@ impl Engine {
             Output::RoomChanged(room) => {
                 model.messages.note_room_change(room);
                 model.forget_followers(Some(room));
-                let accounts = Vec::from_iter(model.driver.joined(room));
-                accounts.into_iter().try_for_each(|account| make_up(model, account, room))?;
+                self.unread.follow_roster(model, room)?;
             }
             Output::AccountChanged(account) => self.on_account_change(account)?,
             Output::Answer(call, _) if self.edits.end_renewal(call) => {}

@@ -105,6 +105,7 @@ impl Unread {
     /// The node has dropped it.
     pub fn forget_room(&mut self, room: RoomId) {
         self.unadopted.remove(&room);
+        self.judged.remove(&room);
         self.counts.forget_room(room);
     }
 
@@ -232,6 +233,16 @@ impl Unread {
         Ok(())
     }
 
+    /// The room has changed. If that was by more than presences, it may have closed or opened to any member.
+    pub fn follow_roster(&mut self, model: &mut Model, room: RoomId) -> Result<()> {
+        let judged = model.driver.judged(room);
+        if self.judged.insert(room, judged) == Some(judged) {
+            return Ok(());
+        }
+        let accounts = Vec::from_iter(model.driver.joined(room));
+        accounts.into_iter().try_for_each(|account| make_up(model, account, room))
+    }
+
     pub fn arrive_in_all(&mut self, model: &mut Model, account: AccountId) -> Result<()> {
         let rooms = model.driver.account(account).into_iter().flat_map(|it| it.rooms.keys());
         let rooms = Vec::from_iter(rooms.copied());
@@ -260,7 +271,7 @@ fn joined_since(
 }
 
 /// Notes when the room closes to the account. Once it opens, gives that what its cursors have passed.
-pub fn make_up(model: &mut Model, account: AccountId, room: RoomId) -> Result<()> {
+fn make_up(model: &mut Model, account: AccountId, room: RoomId) -> Result<()> {
     match model.driver.room(account, room) {
         Ok(_) => model.messages.timeline.make_up(room, account),
         Err(_) => model.messages.timeline.close(room, account),

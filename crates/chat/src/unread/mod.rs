@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use base::Stamp;
 use rooms::{AccountId, RoomId};
 
-pub use arrivals::{Asked, make_up};
+pub use arrivals::Asked;
 pub use counts::Counts;
 
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub struct Unread {
     backlogs: BTreeSet<(RoomId, AccountId)>,
     /// By room, the members whose marks may be of another timeline, and have yet to be placed in this one.
     unadopted: BTreeMap<RoomId, Vec<AccountId>>,
+    /// How much each room had judged when its members were last [looked at](Self::follow_roster).
+    judged: HashMap<RoomId, Option<usize>, base::Hasher>,
     /// Those for whom what is dated before their join is still history, each with the read that its join awaits.
     entries: BTreeMap<(RoomId, AccountId), Option<u64>>,
 }

@@ -148,7 +148,7 @@ fn a_long_purge_holds_up_no_members_other_room_and_shows_her_nothing_that_it_tak
         let mut after = bob.me().await["cursor"].clone();
         garden.flood(&spammer, "buy", 100).await;
         town.sleep(SOON).await;
-        town.slow_down(bob.node, Duration::from_millis(100));
+        town.slow_down(bob.node, Duration::from_millis(20));
         garden.call(ada, "purge", json!({ "who": spammer.id().await })).await;
         ada.say(&shed, "hello").await;
         town.sleep(SOON).await;

@@ -377,6 +377,11 @@ impl<E: Clone> Driver<E> {
         self.spaces.contains_key(&room)
     }
 
+    /// [`Room::judged`]. While that stays the same, so does everybody's role.
+    pub fn judged(&self, room: RoomId) -> Option<usize> {
+        self.spaces.get(&room).map(|it| it.room.judged)
+    }
+
     pub fn is_community(&self, room: RoomId) -> bool {
         self.spaces.get(&room).is_some_and(|it| it.room.community().is_some())
     }

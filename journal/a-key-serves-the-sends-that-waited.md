@@ -1,0 +1,14 @@
+# A key serves the sends that waited for it
+
+**Found by** the stress tester, a model (N116, `steady_leaves_stop_sends`). While 12 people a second left a private room, 8 of 15 sends from 300 ms away were refused.
+
+**Cause.** A sender made a key, and planned again once that was stored. By then another leave had come, so it made the next.
+
+**Fix.** That key serves the sends that had come before it was planned, for as long as the read of the log that it was planned on is under 5 s old. It leaves out everybody whose departure the node knew of when those calls came, and everybody whose removal was acknowledged 5 s before the message is dated.
+So the promise holds as it did. What [lost earlier](one-key-for-many-leaves.md) was to use an old key for sends that come later.
+
+Publishing the message with its key would be simpler, but would take a key for each message.
+
+**Cost.** One who leaves while a message waits, which is up to 5 s, can read it. She could before, if the node had yet to hear of her leave.
+
+**Test.** `sends_go_through_in_order_while_people_leave_…`.
