@@ -8,6 +8,6 @@
 
 Judging on another thread was the lead. It would leave the cost, and every reader of the roster would have to wait for it.
 
-**What is left.** The whole log is still judged for a change to a moderator, a link or somebody who has resigned, and for a void removal by one who has a grant.
+**What is left.** The whole log is still judged for a change to a moderator, a link or somebody who has resigned, and for a void removal by one who has a grant. `a_moderators_removal_costs_the_same_…` is expected to fail.
 
 **Tests.** `a_ban_costs_the_same_however_long_the_log`, which was expected to fail, and `a_description_or_a_rule_costs_the_same_…`.

@@ -349,14 +349,23 @@ fn a_ban_costs_the_same_however_long_the_log() {
 }
 
 #[test]
+#[should_panic(expected = "the whole log was judged again")]
+fn a_moderators_removal_costs_the_same_however_long_the_log() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &[ada, bob]);
+    world.act(ada, room, appoint(bob, record::Role::Moderator));
+    world.act(ada, room, ban_strangers(0..500));
+    let judged = |world: &World| world.nodes[ada.node].driver.judged(room).unwrap();
+    let before = judged(&world);
+    world.act(ada, room, remove(bob));
+    assert!(judged(&world) - before < 100, "the whole log was judged again");
+}
+
+#[test]
 fn a_description_or_a_rule_costs_the_same_however_long_the_log() {
     let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
     let room = world.room(Kind::Public, &all);
-    let strangers = (0..2).map(|half| (0..=250).map(move |it| [half, it].repeat(16)));
-    for half in strangers {
-        let who = half.map(|it| AccountId(base::NodeId(it.try_into().unwrap())));
-        world.act(ada, room, Action::Ban(who.collect()));
-    }
+    world.act(ada, room, ban_strangers(0..500));
     let cost = |world: &mut World| {
         world.run(SECOND);
         let room = world.nodes[bob.node].driver.room(bob.id, room).unwrap();

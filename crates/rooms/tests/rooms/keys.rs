@@ -348,11 +348,6 @@ fn sends_go_through_in_order_while_people_leave_faster_than_a_key_is_stored() {
     }
 }
 
-fn ban_strangers(numbers: std::ops::Range<u16>) -> Action {
-    let id = |it: u16| AccountId(base::NodeId(it.to_le_bytes().repeat(16).try_into().unwrap()));
-    Action::Ban(numbers.map(id).collect())
-}
-
 /// How many publishes the pages of that node have had of the room's log, and how many that has.
 fn log_reads(world: &World, who: Who, room: RoomId) -> (usize, usize) {
     let log = world.account(who).rooms[&room].address.log(world.network()).id();

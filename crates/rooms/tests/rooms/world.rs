@@ -643,3 +643,8 @@ pub fn undo(who: Who) -> Action {
 pub fn appoint(who: Who, role: Role) -> Action {
     Action::SetRole(who.id, role)
 }
+
+pub fn ban_strangers(numbers: std::ops::Range<u16>) -> Action {
+    let id = |it: u16| AccountId(base::NodeId(it.to_le_bytes().repeat(16).try_into().unwrap()));
+    Action::Ban(numbers.map(id).collect())
+}
