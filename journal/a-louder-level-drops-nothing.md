@@ -4,6 +4,6 @@
 
 **Cause.** So that old messages stay quiet, raising a level raised the room's floor, below which nothing notifies. That silenced the mentions that were due too.
 
-**Fix.** Going from `mentions` to `all` raises a second floor, which holds only for messages with no mention. It is in a new table of `rooms.db`, `plain_floors`, which is made if it is missing and which earlier releases ignore.
+**Fix.** Going from `mentions` to `all` raises a second floor, which holds only for messages with no mention. It is in a new table of `rooms.db`, `plain_floors`, which is made if it is missing and which earlier releases ignore. [A cutoff](a-choice-has-a-cutoff.md) has since replaced it.
 
 **Test.** `a_louder_level_keeps_the_mentions_that_are_due_and_adds_nothing_old`.

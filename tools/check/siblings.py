@@ -25,8 +25,9 @@ from . import api
 from .cases.stage import call, until
 from .ending import conclude
 from .network import Network
-from .people import PATIENCE, Person, Receiver
+from .people import PATIENCE, Person, Receiver, changes
 from .record import NO_ANSWER, Node
+from .sibling_choices import PATH, Chooser, chosen
 
 # The promises, in seconds: for a send or a read, for a revocation, for a read mark, and for a start.
 OUTAGE, REVOCATION, MARKS, START = 5, 60, 300, 30
@@ -168,8 +169,9 @@ class Stage:
             with suppress(Void):
                 client("send", failovers=1, room=room, text=text, key=text)
 
-    def follow(self, client: Client, shown: dict[str, str]) -> None:
-        me, deleted = client("me"), set[str]()
+    def follow(self, client: Client, shown: dict[str, tuple[str, int]]) -> None:
+        """Keeps each message's text and count of reactions, by updates alone."""
+        me = client("me")
         cursors, resume = {client.node.api: me["cursor"]}, me["resume"]
         while not self.stop_reading.wait(0.2):
             node = client.node
@@ -181,10 +183,13 @@ class Stage:
             if status == 200:
                 cursors = {node.api: news["cursor"]} if client.node == node else {}
                 resume = news["resume"] or resume
-                deleted |= {it["id"] for it in news["deleted"]}
-                shown |= {it["id"]: it["text"] for it in news["messages"]}
-                for id in deleted & set(shown):
-                    del shown[id]
+                changed = news["messages"] + [it for it in news["edited"] if it["id"] in shown]
+                shown |= {it["id"]: (it["text"], len(it["reactions"])) for it in changed}
+                for it in news["reactions"]:
+                    if (id := it["message"]["id"]) in shown:
+                        shown[id] = (shown[id][0], len(it["reactions"]))
+                for it in news["deleted"]:
+                    shown.pop(it["id"], None)
 
     def try_revoked_tokens(self, node: Node) -> None:
         """The first is in every backup. A node that has started since a revocation must know of it at once."""
@@ -247,18 +252,24 @@ class Stage:
 
         return token, revoke
 
-    def fail(self, node: Node, fault: Callable[[Node, Callable[[], None]], None], user: Node) -> None:
-        """All clients are on that node as it fails, and one of its tokens is revoked meanwhile."""
+    def fail(self, node: Node, fault: Callable[[Node, Callable[[], None]], None], user: Node, chooser: Chooser) -> None:
+        """All clients are on that node as it fails. Meanwhile one of its tokens is revoked, and settings change."""
         _, revoke = self.device(user, node)
         for client in self.clients:
             client.move(node.api)
         self.network.wait(1.5, 2.5)
+        chooser.ask_for_more(node)
         self.fault = fault.__name__
         print(node.name, self.fault, flush=True)
 
         def meanwhile() -> None:
-            revoke(self.siblings[self.siblings.index(node) - 1])
-            self.network.wait(FAULT, FAULT)
+            revoke(other := self.siblings[self.siblings.index(node) - 1])
+            with ThreadPoolExecutor() as pool:
+                steps = (chooser.ask_for_more, chooser.ask_for_less, chooser.answer_and_read)
+                choices = [pool.submit(step, other) for step in steps]
+                self.network.wait(FAULT, FAULT)
+                for choice in choices:
+                    choice.result()
 
         fault(node, meanwhile)
         self.network.await_health([node])
@@ -322,7 +333,8 @@ class Stage:
 
     def notified(self) -> list[tuple[str, str]]:
         """The id and the text of each request to the webhook."""
-        return [(it["webhook-id"], json.loads(body)["data"]["text"]) for _, it, body in list(self.receiver.requests)]
+        requests = [(it, body) for path, it, body in list(self.receiver.requests) if path != PATH]
+        return [(it["webhook-id"], json.loads(body)["data"]["text"]) for it, body in requests]
 
 
 def check(stage: Stage) -> Iterator[str]:
@@ -341,6 +353,8 @@ def check(stage: Stage) -> Iterator[str]:
     bot("join", link=bob("link", room=alerts)["link"])
     bot("notify", room=alerts, level="all")
     bot("add_webhook", url=stage.receiver.url)
+    pest = Person(stage.user(stage.outside, "pest"))
+    chooser = Chooser(stage.user(first, "chooser"), bob, pest, stage.receiver)
     # The backups have this token, and lack its revocation.
     _, revoke = stage.device(users[0], first)
     for node in stage.siblings:
@@ -354,7 +368,7 @@ def check(stage: Stage) -> Iterator[str]:
             bob("send", room=alerts, text=text, key=text)
             alerted.append(text)
 
-    followed: list[dict[str, str]] = [{} for _ in users]
+    followed: list[dict[str, tuple[str, int]]] = [{} for _ in users]
     with ThreadPoolExecutor(20) as pool:
         try:
             readers = [pool.submit(stage.follow, stage.client(it), followed[at]) for at, it in enumerate(users)]
@@ -372,7 +386,7 @@ def check(stage: Stage) -> Iterator[str]:
                 yield f"with no fault, {len(calm)} notifications took {calm.total()} requests"
             for node in stage.siblings:
                 for fault in (stage.kill, stage.pause, stage.cut_off, stage.restore, stage.wipe):
-                    stage.fail(node, fault, users[0])
+                    stage.fail(node, fault, users[0], chooser)
             yield from stage.fail_for_long(users[0])
             stage.stop_writing.set()
             for writer in writers:
@@ -386,7 +400,11 @@ def check(stage: Stage) -> Iterator[str]:
                     if sorted(stage.pages(Person.at(node, users[0].token))) != sorted(truth):
                         yield f"{node.name} shows other messages than another node"
                 for number, shown in enumerate(followed):
-                    yield from stage.compare(f"the follower {number}", shown.copy().values())
+                    held = {(id, *rest) for id, rest in shown.copy().items()}
+                    yield from stage.compare(f"the follower {number}", [text for _, text, _ in held])
+                    if wrong := held ^ set(truth):
+                        yield f"the follower {number} has missed changes, and differs by {sorted(wrong)[:4]}"
+                yield from chooser.breaches()
                 if silent := set(alerted) - {text for _, text in stage.notified()}:
                     yield f"{len(silent)} messages have not notified, such as {min(silent)}"
 
@@ -415,10 +433,23 @@ def check(stage: Stage) -> Iterator[str]:
 
     if not until(MARKS, lambda: not any(map(unread, stage.siblings))):
         yield "a read mark has not followed"
+
+    def differences() -> Iterator[str]:
+        for token in (chooser.token, *(it.token for it in users)):
+            views = {node.name: chosen(Person.at(node, token)) for node in stage.siblings}
+            for name, view in views.items():
+                yield from changes(view, views[first.name], f"from {first.name} to {name}, {view['name']}")
+
+    until(MARKS, lambda: not any(differences()))
+    yield from differences()
+    yield from chooser.breaches()
+    if spent := chosen(Person.at(first, chooser.token))["invitations"]:
+        yield f"{len(spent)} invitations are open that were answered"
     moved = len(set(stage.sent) - {it[0] for it in stage.pages(bob)})
     print(f"{len(stage.sent)} acknowledged messages, of which {moved} now have another id")
     print(f"{len(stage.edited)} edits, {len(stage.liked)} reactions, {len(stage.purged)} retries after a purge")
     print(f"{len(alerted)} notifications in {len(notified)} requests; {len(stage.revoked)} revoked tokens")
+    print(f"{len(chooser.due)} notifications were due after a choice")
     print(f"the slowest call, in ms: {dict(stage.slowest)}")
     yield from dict.fromkeys(stage.faults)
 

@@ -31,6 +31,13 @@ impl ChannelMarks {
         account.mark(room).max(own.unwrap_or_default())
     }
 
+    /// The channels that have one, with their accounts and rooms.
+    pub fn all(&self) -> impl Iterator<Item = (AccountId, RoomId, ChannelId)> {
+        self.0.iter().flat_map(|(&(account, room), (_, marks))| {
+            marks.keys().map(move |it| (account, room, *it))
+        })
+    }
+
     pub fn set(
         &mut self,
         database: &Database,

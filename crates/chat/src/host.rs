@@ -10,7 +10,7 @@ use clock::Clock;
 use mesh::Command;
 use rooms::RoomId;
 use sessions::Blocked;
-use users::Users;
+use users::{Siblings, Users};
 
 pub type Driver = rooms::Driver<Refusal>;
 /// `None` if the work has been done on the spot.
@@ -22,6 +22,9 @@ pub trait Host {
     fn clock(&self) -> &Clock;
     fn random(&self) -> [u8; 32];
     fn users(&self) -> &Users;
+    fn siblings(&self) -> Arc<Siblings> {
+        self.users().siblings()
+    }
     fn blocked(&self) -> Arc<Blocked>;
 
     /// The replies go to [`Engine::take_reply`](crate::Engine::take_reply), with this `number`.

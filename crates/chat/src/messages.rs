@@ -178,7 +178,7 @@ impl Messages {
     }
 
     /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
-    /// one from a timeline that has lost it since, and the other may be from after they joined.
+    /// one from a sibling or from a timeline that has lost it since, and the other may be from after they joined.
     fn is_told(
         &mut self,
         driver: &Driver,
@@ -190,10 +190,15 @@ impl Messages {
         // What comes after the first read is new, unless it says otherwise. If that is hidden, it has usually only
         // overtaken its author's entrance.
         let lead = if self.read.contains(&room) { Duration::ZERO } else { mesh::MAX_AHEAD };
+        let has_history = self.timeline.room(room).has_history;
+        let is_shared =
+            !is_shown && self.timeline.has_siblings && driver.knows_of(room, &message.as_try());
+        let is_since = |at| at <= message.published + mesh::MAX_AHEAD;
         let first = || driver.joined(room).filter_map(joined).min();
         self.first_joins.entry(room).or_insert_with(first).is_some_and(|at| match is_shown {
-            true => at <= message.published + mesh::MAX_AHEAD,
-            false if !self.timeline.room(room).has_history => at < self.started,
+            true => is_since(at),
+            false if is_shared && (has_history || is_since(at)) => true,
+            false if !has_history => at < self.started,
             false => at < self.started && message.sent_at <= self.started + lead,
         })
     }

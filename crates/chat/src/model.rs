@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use chat_store::record_copy::{self, RecordCopy};
 use chat_store::timeline::{self, Timeline};
 use clock::Clock;
-use rooms::{AccountId, Network, Request, RoomId, Saved, Ticket};
+use rooms::{AccountId, ChannelId, Network, Request, RoomId, Saved, Ticket};
 use users::User;
 
 use crate::accounts::registry::{self, Registry};
@@ -136,6 +136,16 @@ impl Model {
                 self.followers.shrink_to_fit();
             }
         }
+    }
+
+    /// Has the siblings told of that mark, as it then is.
+    pub fn tell_mark(
+        &mut self,
+        account: AccountId,
+        room: RoomId,
+        channel: Option<ChannelId>,
+    ) -> Result<()> {
+        self.notes.tell_mark(&self.messages.timeline.database, (account, room, channel))
     }
 
     pub fn commit(&mut self) -> Result<()> {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rooms::RoomId;
 use sessions::clock::Stamper;
 use sessions::{Blocked, Shown};
-use users::Users;
+use users::{Siblings, Users};
 
 /// The time of a process. Work takes none, so each look at the clock takes some, and turns end as they would.
 pub struct Cpu {
@@ -36,6 +36,7 @@ impl Cpu {
 pub struct Host {
     identity: Arc<Identity>,
     users: Rc<Users>,
+    pub siblings: RefCell<Arc<Siblings>>,
     cpu: Arc<Mutex<Cpu>>,
     clock: Clock,
     stamper: Stamper,
@@ -46,10 +47,10 @@ pub struct Host {
 
 impl Host {
     pub fn new(identity: Arc<Identity>, users: Rc<Users>, shown: Shown, cpu: Cpu) -> Self {
-        let (cpu, (stamper, commands)) = (Arc::new(Mutex::new(cpu)), Default::default());
+        let (cpu, (stamper, commands, siblings)) = (Arc::new(Mutex::new(cpu)), Default::default());
         let read = cpu.clone();
         let clock = Clock::new(move || read.lock().look());
-        Self { identity, users, cpu, clock, stamper, shown, commands }
+        Self { identity, users, siblings, cpu, clock, stamper, shown, commands }
     }
 
     /// The process has waited until then.
@@ -87,6 +88,10 @@ impl chat::Host for Host {
 
     fn users(&self) -> &Users {
         &self.users
+    }
+
+    fn siblings(&self) -> Arc<Siblings> {
+        self.siblings.borrow().clone()
     }
 
     fn blocked(&self) -> Arc<Blocked> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::Now;
 use chat::{Answer, Engine, Errand, Setup};
@@ -14,7 +15,7 @@ use serde_json::Value;
 use sessions::Shown;
 use sim::{Heard, Node, World};
 use tokio::sync::oneshot;
-use users::{Place, Pools, Users};
+use users::{Place, Pools, Siblings, Users};
 
 use crate::host::{Cpu, Host};
 
@@ -76,6 +77,8 @@ pub struct Machine {
     node: Node,
     folder: PathBuf,
     pub users: Rc<Users>,
+    /// As of its next start.
+    pub siblings: Arc<Siblings>,
     /// See [`Cpu`].
     pub slowness: u64,
     /// Writes what the engine and the core tell each other to standard error.
@@ -100,6 +103,7 @@ impl Machine {
             node,
             folder,
             users,
+            siblings: Arc::default(),
             slowness: 20,
             trace: false,
             rng,
@@ -119,6 +123,7 @@ impl Machine {
         let cpu = Cpu { now, slowness: self.slowness, rng: self.rng.fork() };
         let identity = world.setup(self.node).identity.clone();
         let host = Rc::new(Host::new(identity, self.users.clone(), shown, cpu));
+        host.siblings.replace(self.siblings.clone());
         host.commands.borrow_mut().push((OPENING, Command::Membership));
         let (engine, replies, errands, asked, streams, stalled) = Default::default();
         self.process =

@@ -27,6 +27,11 @@ impl Person {
         Self { node, town: town.clone(), user: user.expect("the name is free") }
     }
 
+    /// The same user on a [sibling](Town::add_sibling).
+    pub fn through(&self, node: Node) -> Self {
+        Self { node, ..self.clone() }
+    }
+
     /// Only for the calls that the engine answers by itself.
     pub async fn try_once(&self, name: &str, mut fields: Value) -> Result<Value, Refusal> {
         fields["type"] = name.into();

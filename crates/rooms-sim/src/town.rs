@@ -11,11 +11,12 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use base::Instant;
+use base::{Instant, Stamp};
 use fastrand::Rng;
 use serde_json::json;
 use sim::{Node, Settings, World};
 use tempfile::TempDir;
+use users::{Sibling, Siblings};
 
 use crate::machine::{Failure, File, Machine, Snapshot, Work};
 use crate::person::{Person, text};
@@ -124,6 +125,29 @@ impl Town {
             text(&ada.call("create", json!({ "name": "Garden", "kind": kind })).await["room"]);
         bob.call("join", ada.call("link", json!({ "room": room })).await).await;
         (ada, bob, room)
+    }
+
+    /// Has a node with no users serve the person's too, and restarts both. They have one copy of the users' log, and
+    /// learn what the other has added to it only as they start.
+    pub async fn add_sibling(&self, person: &Person, node: Node) -> Person {
+        person.me().await;
+        let (users, nodes) = (self.machine(person.node).users.clone(), [person.node, node]);
+        let (ids, since) =
+            (nodes.map(|it| self.world().setup(it).identity.id()), self.wall(person.node));
+        self.machine(node).users = users;
+        for (at, node) in nodes.into_iter().enumerate() {
+            let present = ids.map(|node| Sibling { since, node, url: String::new() }).into();
+            self.machine(node).siblings = Siblings { present, others: [ids[1 - at]].into() }.into();
+            self.stop(node);
+            self.start(node);
+        }
+        let there = person.through(node);
+        self.eventually(false, async || there.me().await["catching_up"] == true).await;
+        there
+    }
+
+    fn wall(&self, node: Node) -> Stamp {
+        self.0.borrow().world.wall(node, self.now())
     }
 
     pub fn start(&self, node: Node) {

@@ -10,8 +10,8 @@ use crate::backup::{MAX_SUBJECTS, Subject, Versions};
 use crate::inbox::{Invited, MAX_INVITATIONS};
 use crate::record::{Ids, decode, is_name};
 use crate::{
-    AccountId, Address, ChannelId, FormerNames, Kind, MAX_ROOMS, Network, Number, Position,
-    RecordId, RoomId,
+    AccountId, Address, ChannelId, Cutoff, FormerNames, Kind, MAX_ROOMS, Network, Number, Position,
+    RecordId, RoomId, Silence,
 };
 
 const EXPORT: &str = "account1.";
@@ -22,6 +22,7 @@ const MAX_IMPORTED: usize = 2 * MAX_ROOMS;
 pub const MAX_POSITION: u64 = 1 << 53;
 
 pub(crate) type Marks = BTreeMap<RoomId, Mark>;
+type Cutoffs = BTreeMap<Silence, Cutoff>;
 type Levels = BTreeMap<RoomId, Level>;
 
 /// So many bytes of a [level's key](level_key) are its room's.
@@ -93,6 +94,9 @@ pub struct Account {
     /// Those of the subjects that release 0.5.0 does not know. Its row has them last, and an export has none.
     #[serde(skip)]
     pub(crate) later_versions: Versions,
+    /// Those of the choices that it has lately made. They follow those versions.
+    #[serde(skip)]
+    pub(crate) cutoffs: Cutoffs,
     #[serde(skip)]
     pub former_names: FormerNames,
     /// Only in an export: those that its import ends.
@@ -138,6 +142,7 @@ struct Row(
     Account,
     #[serde(deserialize_with = "read_if_there")] Option<Annex>,
     #[serde(deserialize_with = "read_if_there")] Versions,
+    #[serde(deserialize_with = "read_if_there")] Cutoffs,
 );
 
 #[derive(Deserialize)]
@@ -188,6 +193,7 @@ impl Account {
             versions,
             levels,
             later_versions: Versions::new(),
+            cutoffs: Cutoffs::new(),
             former_names: FormerNames::default(),
             stays: Vec::new(),
             inherited: BTreeSet::new(),
@@ -198,12 +204,13 @@ impl Account {
     }
 
     pub(crate) fn save(&self) -> Vec<u8> {
-        codec::encode(&(self, self.annex(), &self.later_versions))
+        codec::encode(&(self, self.annex(), &self.later_versions, &self.cutoffs))
     }
 
     pub(crate) fn load(row: &[u8]) -> Option<Self> {
-        decode(row).map(|Row(account, annex, later_versions)| Self {
+        decode(row).map(|Row(account, annex, later_versions, cutoffs)| Self {
             later_versions,
+            cutoffs,
             ..account.with(annex)
         })
     }
@@ -260,6 +267,17 @@ impl Account {
     pub fn level_in(&self, room: RoomId, channel: ChannelId) -> Level {
         let (whole, own) = (self.level(room), self.levels.get(&level_key(room, channel)));
         own.copied().filter(|_| whole != Level::None).unwrap_or(whole)
+    }
+
+    /// Where that last ended.
+    pub fn cutoff(&self, silence: Silence) -> Option<&Cutoff> {
+        self.cutoffs.get(&silence)
+    }
+
+    /// The times of its joins and its cutoffs, by the clocks of the nodes that took them.
+    pub fn widenings(&self) -> impl Iterator<Item = Stamp> {
+        let joins = self.rooms.keys().map(|it| self.entered_at(*it));
+        joins.chain(self.cutoffs.values().map(|it| it.at))
     }
 
     /// Whether a level under this key is for one of its rooms.

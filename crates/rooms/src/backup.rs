@@ -1,4 +1,4 @@
-//! An account's name, rooms, levels, ignored people and declined invitations as entries of a secret topic, its *backup*. A node
+//! An account's name, rooms, levels, cutoffs, ignored people and answered invitations as entries of a secret topic, its *backup*. A node
 //! whose disk is old, or which imports an old export, finds there what has changed since. All nodes that have
 //! the account follow it.
 //!
@@ -15,8 +15,8 @@ use crate::crypto::{self, Rng, Secret};
 use crate::inbox::MAX_ANSWERED;
 use crate::record::{decode, is_name};
 use crate::{
-    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RecordId,
-    RoomId, Stay,
+    Account, AccountId, Cutoff, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network,
+    RecordId, RoomId, Silence, Stay,
 };
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
@@ -30,12 +30,13 @@ pub(crate) enum Subject {
     Level(RoomId),
     Stay(Stay),
     Invitation(RecordId),
+    Cutoff(Silence),
 }
 
 impl Subject {
     /// Whether release 0.5.0 would refuse an account that had it among its [versions](Account::versions).
     fn is_later(self) -> bool {
-        matches!(self, Self::Invitation(_))
+        matches!(self, Self::Invitation(_) | Self::Cutoff(_))
     }
 }
 
@@ -52,7 +53,9 @@ pub(crate) enum Fact {
     Level(RoomId, Option<Level>),
     /// The account has moved from the node that knows this name.
     Ended(Stay),
-    Declined(RecordId),
+    /// That invitation was accepted or declined.
+    Answered(RecordId),
+    Cutoff(Silence, Cutoff),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ impl Fact {
         match self {
             Self::Name(name, _) => is_name(name),
             Self::Room(id, Some(joined)) => joined.is_sound(*id),
+            Self::Cutoff(_, cutoff) => cutoff.is_sound(),
             _ => true,
         }
     }
@@ -86,7 +90,8 @@ impl Fact {
             Self::Ignores(person, _) => Subject::Person(person),
             Self::Level(room, _) => Subject::Level(room),
             Self::Ended(stay) => Subject::Stay(stay),
-            Self::Declined(id) => Subject::Invitation(id),
+            Self::Answered(id) => Subject::Invitation(id),
+            Self::Cutoff(silence, _) => Subject::Cutoff(silence),
         }
     }
 }
@@ -121,6 +126,11 @@ impl Account {
     /// By the clock of the node that did it.
     pub(crate) fn renamed_at(&self) -> Stamp {
         Stamp(self.version(Subject::Name).number)
+    }
+
+    /// The same for its last join of a room on its list. Unlike [`Joined::at`], a direct room has one too.
+    pub fn entered_at(&self, room: RoomId) -> Stamp {
+        Stamp(self.version(Subject::Room(room)).number)
     }
 
     /// An entry that every other outranks, if the account knows of none.
@@ -170,11 +180,12 @@ impl Account {
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
             Fact::Level(room, Some(level)) => _ = self.levels.insert(room, level),
             Fact::Level(room, None) => _ = self.levels.remove(&room),
-            Fact::Ended(_) | Fact::Declined(_) => {}
+            Fact::Cutoff(silence, cutoff) => _ = self.cutoffs.insert(silence, cutoff),
+            Fact::Ended(_) | Fact::Answered(_) => {}
         }
         if self.later_versions.len() > MAX_ANSWERED {
             let oldest = self.later_versions.iter().min_by_key(|it| it.1.number).map(|it| *it.0);
-            self.later_versions.retain(|subject, _| Some(*subject) != oldest);
+            self.forget_later(|subject, _| Some(subject) == oldest);
         }
         if self.versions.len() > MAX_SUBJECTS {
             let is_over = |it: &Subject| {
@@ -202,13 +213,18 @@ impl Account {
         self.versions.values_mut().for_each(|it| it.copied = Stamp(0));
     }
 
-    pub(crate) fn has_declined(&self, invitation: RecordId) -> bool {
+    pub(crate) fn has_answered(&self, invitation: RecordId) -> bool {
         self.later_versions.contains_key(&Subject::Invitation(invitation))
     }
 
-    /// Of those from `before` that time, whose invitations have expired.
-    pub(crate) fn forget_declines(&mut self, before: Stamp) {
-        self.later_versions.retain(|_, it| it.number >= before.0);
+    /// Forgets the answers and the cutoffs from `before` that time, whose invitations and messages have expired.
+    pub(crate) fn forget_spent(&mut self, before: Stamp) {
+        self.forget_later(|_, version| version < before.0);
+    }
+
+    fn forget_later(&mut self, is_meant: impl Fn(Subject, u64) -> bool) {
+        self.later_versions.retain(|subject, it| !is_meant(*subject, it.number));
+        self.cutoffs.retain(|it, _| self.later_versions.contains_key(&Subject::Cutoff(*it)));
     }
 
     /// The subjects of which this node has had no copy acknowledged.
@@ -263,7 +279,8 @@ impl Account {
             Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
             Subject::Level(room) => Fact::Level(room, self.levels.get(&room).copied()),
             Subject::Stay(stay) => Fact::Ended(stay),
-            Subject::Invitation(id) => Fact::Declined(id),
+            Subject::Invitation(id) => Fact::Answered(id),
+            Subject::Cutoff(it) => Fact::Cutoff(it, self.cutoff(it).cloned().unwrap_or_default()),
         }
     }
 

@@ -67,7 +67,7 @@ impl Account {
         else {
             return self.open(message).is_some_and(|it| self.withdraw(it));
         };
-        let is_answered = self.has_declined(id) || self.renews_answered(&body);
+        let is_answered = self.has_answered(id) || self.renews_answered(&body);
         self.inbox.insert(id, Invited { from, origin, sent_at, is_answered, bytes });
         if self.inbox.values().filter(|it| it.is_whole()).count() > MAX_INVITATIONS {
             self.shed_invitation(sent_at - 2 * network.retention, id);

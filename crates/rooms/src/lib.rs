@@ -18,6 +18,7 @@
 //! | [`file`](mod@file) | a file's pieces, and where they lie |
 //! | `account`, `inbox`, `former_names` | an account's rooms, invitations and names, and its export |
 //! | `backup` | the copy of those that the network keeps |
+//! | `cutoff` | where an account's notifications begin |
 //! | `driver` | tells a node what to publish, read, follow and save |
 
 mod account;
@@ -25,6 +26,7 @@ mod address;
 mod backup;
 pub mod community;
 pub mod crypto;
+mod cutoff;
 mod driver;
 mod error;
 pub mod file;
@@ -44,6 +46,7 @@ pub mod tries;
 
 pub use account::{Account, Joined, Level, MAX_POSITION, Mark, Stay};
 pub use address::{Address, Kind, Link};
+pub use cutoff::{Cutoff, Silence};
 pub use driver::{
     Action, Blocked, Done, Driver, Entered, Extent, FRESH, Founding, Order, Output, Page, Request,
     Rules, Saved, SendKey, Standing, Subject, Ticket,

@@ -74,6 +74,7 @@ impl Timeline {
 
     pub fn arrive(&mut self, room: RoomId, account: AccountId, joined: Stamp) -> Result<()> {
         debug_assert!(self.room(room).has_history, "the rest of its history would pass for news");
+        self.note_return(room, account)?;
         let (number, last) = (self.number, self.last_arrival(room, account).unwrap_or_default());
         self.set_arrival(
             self.room(room).key,

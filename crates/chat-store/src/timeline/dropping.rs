@@ -2,15 +2,24 @@
 //!
 //! A room can have millions of rows. So it gets a new key at once, and those of the old one go bit by bit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use base::Stamp;
-use rooms::{Position, RoomId};
+use base::{NodeId, Stamp};
+use rooms::{AccountId, Number, Position, RoomId};
 
-use super::{Database, Timeline, integer};
+use super::{Database, Timeline, integer, number};
 
 const A_PART: i64 = 32;
+
+/// The number at which each account last came back to a room that had been dropped since it was there.
+pub type Returns = BTreeMap<AccountId, Number>;
+
+pub(super) fn load_returns(database: &Database) -> Result<Returns> {
+    let read = |row: &rusqlite::Row| Ok((AccountId(NodeId(row.get(0)?)), Number(number(row, 1)?)));
+    let sql = "SELECT account, number FROM returns";
+    database.sound("returns", sql, [], read).map(Returns::from_iter)
+}
 
 pub(super) fn load_forgotten(database: &Database) -> Result<BTreeSet<i64>> {
     let sql = "SELECT room FROM forgotten WHERE room NOT IN (SELECT key FROM rooms)";
@@ -34,7 +43,28 @@ impl Timeline {
         self.unplaced.remove(&id);
         self.expiring.remove(&id);
         self.digests.get_mut().remove(&id);
+        let sql = "REPLACE INTO lost_places SELECT account, ? FROM arrivals WHERE room = ?";
+        self.database.write(sql, (id.0.0, old))?;
         self.forget_arrivals(old)
+    }
+
+    /// The account comes to the room. If it has had an earlier copy of that, what its clients hold is out of date.
+    pub(super) fn note_return(&mut self, room: RoomId, account: AccountId) -> Result<()> {
+        let sql = "DELETE FROM lost_places WHERE account = ? AND room = ?";
+        if self.room(room).dropped == Position::ZERO
+            || self.database.write(sql, (account.0.0, room.0.0))? == 0
+        {
+            return Ok(());
+        }
+        let number = self.number_in(room)?;
+        self.returns.insert(account, number);
+        let row = (account.0.0, integer(number));
+        self.database.write("REPLACE INTO returns VALUES (?, ?)", row).map(drop)
+    }
+
+    /// Whether the account has come back to such a room since this cursor.
+    pub fn has_returned(&self, account: AccountId, cursor: Number) -> bool {
+        self.returns.get(&account).is_some_and(|it| cursor < *it)
     }
 
     /// Deletes a few rows of a forgotten room. Returns whether there may be more.

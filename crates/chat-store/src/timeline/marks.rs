@@ -103,6 +103,37 @@ impl Timeline {
         Ok(unread.into_iter().min().map_or(self.room(room).end, |it| it - 1))
     }
 
+    /// The tag of a message that another timeline's `mark` names, and that has no place here yet.
+    pub fn first_lacking(&self, room: RoomId, mark: &Mark) -> Result<Option<[u8; 4]>> {
+        for tag in mark.last.iter().take(NAMED) {
+            if !self.has_tag(room, *tag)? {
+                return Ok(Some(*tag));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether a message with this tag has its place, or is hidden.
+    pub fn has_tag(&self, room: RoomId, tag: [u8; 4]) -> Result<bool> {
+        let sql = "SELECT 1 FROM posts INDEXED BY by_id
+            WHERE room = ? AND id BETWEEN ? AND ? AND (position IS NOT NULL OR shown = 0)";
+        let ids = (self.room(room).key, tag, [&tag[..], &[255; 12]].concat());
+        Ok(self.rows(room).one(sql, ids, |_| Ok(()))?.is_some())
+    }
+
+    /// The latest of the messages that were published after that time, hidden ones too.
+    pub fn published_after(
+        &self,
+        room: RoomId,
+        time: Stamp,
+        most: usize,
+    ) -> Result<Vec<(Stamp, RecordId)>> {
+        let sql = format!("SELECT published, id {IN_SPAN} ORDER BY published DESC LIMIT ?");
+        let values = (self.room(room).key, integer(time.0 + 1), i64::MAX, i64::MAX, most as i64);
+        self.rows(room)
+            .all(&sql, values, |row| Ok((Stamp(number(row, 0)?), RecordId(MessageId(row.get(1)?)))))
+    }
+
     /// Short tags of the latest messages that the digests are of, but for retries, the latest first.
     fn trail(&self, room: RoomId, since: Stamp, most: usize) -> Result<Vec<u16>> {
         let (start, end) = (spans(since).last().map_or(0, |it| it.start), integer(since.0));

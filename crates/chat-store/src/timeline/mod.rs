@@ -28,6 +28,7 @@ mod retractions;
 mod reviews;
 mod rows;
 mod sends;
+mod times;
 mod writing;
 
 use std::cell::RefCell;
@@ -121,6 +122,10 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS replaced (
         room INTEGER, id BLOB, lead BLOB NOT NULL, was_shown INTEGER NOT NULL, PRIMARY KEY (room, id)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS lost_places (
+        account BLOB, room BLOB, PRIMARY KEY (account, room)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS returns (account BLOB PRIMARY KEY, number INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS imports (account BLOB PRIMARY KEY, at INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS owed (
         room INTEGER, account BLOB, first INTEGER, second INTEGER NOT NULL,
@@ -186,6 +191,9 @@ pub struct Timeline {
     /// The accounts whose cursors may have passed a room.
     passers: base::Set<rooms::AccountId>,
     imports: arrivals::Imports,
+    returns: dropping::Returns,
+    /// The latest of its [times].
+    sample: Option<(Stamp, Number)>,
     /// The millisecond in which a message was last placed, and the rooms that got one in it.
     just_placed: (u64, BTreeSet<RoomId>),
     /// The numbers that the last reviews gave out, the latest first.
@@ -198,6 +206,8 @@ pub struct Timeline {
     pub must_sync: bool,
     /// It has such a thing that can wait for company: a read mark, whose answer waits too.
     pub owes_sync: bool,
+    /// Siblings may have shown its clients the posts that come hidden here.
+    pub has_siblings: bool,
     /// This start has made the file.
     pub is_new: bool,
     /// The number at this start.
@@ -320,6 +330,8 @@ impl Timeline {
         })?;
         let has_nameless_room = !database.damage().is_empty();
         let mut timeline = Self {
+            sample: times::prepare(&database)?,
+            returns: dropping::load_returns(&database)?,
             imports: arrivals::load_imports(&database)?,
             forgotten: dropping::load_forgotten(&database)?,
             has_retractions: database.one("SELECT 1 FROM retractions", [], |_| Ok(()))?.is_some(),
@@ -363,6 +375,9 @@ impl Timeline {
             arrivals: arrivals::Arrivals::default(),
             passers: base::Set::default(),
             imports: arrivals::Imports::default(),
+            returns: dropping::Returns::default(),
+            sample: None,
+            has_siblings: false,
             just_placed: Default::default(),
             number: Number::ZERO,
             saved: Number::ZERO,

@@ -24,6 +24,7 @@ pub struct Listed {
     pub is_shown: bool,
     /// The room has another try of its send.
     pub(super) has_others: bool,
+    pub(super) has_number: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -124,15 +125,6 @@ impl Timeline {
             ORDER BY number LIMIT ?";
         let range = (self.room(room).key, integer(after), integer(through), most as i64);
         self.rows(room).all(sql, range, |row| Ok((Number(number(row, 0)?), row.get(1)?)))
-    }
-
-    /// The least number of the messages that were published at that time or later.
-    pub fn first_number_since(&self, room: RoomId, time: Stamp) -> Result<Option<Number>> {
-        let sql =
-            "SELECT min(number) FROM posts INDEXED BY by_publish WHERE room = ? AND published >= ?
-            AND target IS NULL AND (position IS NOT NULL OR shown = 0) AND number > 0";
-        let values = (self.room(room).key, integer(time.0));
-        Ok(self.rows(room).one(sql, values, |row| unsigned(row, 0))?.flatten().map(Number))
     }
 
     /// The same as [`since`](Self::since) for several rooms, and the number up to which that is all.
@@ -335,10 +327,11 @@ impl Timeline {
     fn listed(&self, room: RoomId, row: i64) -> Result<Listed> {
         let sql = "SELECT id, author, origin, shown, length(record) > ?2, ifnull(send, id),
                 EXISTS (SELECT 1 FROM posts other INDEXED BY by_send
-                    WHERE room = it.room AND send = it.send AND target IS NULL AND other.rowid != ?1)
+                    WHERE room = it.room AND send = it.send AND target IS NULL AND other.rowid != ?1),
+                number IS NOT NULL
             FROM posts it WHERE rowid = ?1";
         let found = self.rows(room).one(sql, (row, START as i64), |it| Ok(it.try_into()?))?;
-        let (id, author, origin, is_shown, is_long, send, has_others): (_, _, _, _, bool, _, _) =
+        let (id, author, origin, is_shown, is_long, send, has_others, has_number) =
             found.context(Damaged(room))?;
         let mut post = None;
         if is_long {
@@ -350,7 +343,7 @@ impl Timeline {
         let post =
             post.map_or_else(|| self.row(room, row).map(|it| it.message.post.byline()), Ok)?;
         let post = Try { origin: NodeId(origin), send: RecordId(base::MessageId(send)), post };
-        Ok(Listed { row, post, is_shown, has_others })
+        Ok(Listed { row, post, is_shown, has_others, has_number })
     }
 }
 

@@ -81,13 +81,16 @@ impl Timeline {
         *self.reviewed.entry(room).or_default() += posts.len();
         let before = self.number();
         let mut settled = None;
-        for Listed { row, post, is_shown, has_others } in &posts {
+        for Listed { row, post, is_shown, has_others, has_number } in &posts {
             if *has_others {
                 if settled.replace(post.send) != Some(post.send) {
                     self.settle(room, post.send, shows)?;
                 }
             } else if shows(std::slice::from_ref(post)).is_some() != *is_shown {
                 self.flip(room, *row)?;
+            } else if self.has_siblings && !is_shown && !has_number {
+                // It has come before its author's entrance, and stays hidden.
+                self.tell(&self.row(room, *row)?)?;
             }
         }
         if self.number() > before {
@@ -105,8 +108,9 @@ impl Timeline {
         let kept = self.row(room, row)?;
         self.forget_digests(room, kept.message.published..=kept.message.published);
         self.note_lifetime(room, &kept.message)?;
-        // A lost copy of the file may have told of a message that here had yet to be placed.
-        let is_gone = !kept.is_shown && kept.message.post.body.content.amendment().is_none();
+        // A sibling or a lost copy of the file may have told of a post that here had yet to be placed.
+        let is_message = kept.message.post.body.content.amendment().is_none();
+        let is_gone = !kept.is_shown && (is_message || self.has_siblings);
         if self.show(&kept)? || is_gone {
             self.tell(&kept)?;
         }

@@ -36,7 +36,13 @@ impl Timeline {
         let mut kept = Kept { position, ..Kept::new(id, message, is_shown) };
         self.insert(&mut kept)?;
         let (row, is_message) = (kept.row, kept.message.post.body.content.amendment().is_none());
-        let is_news = if is_shown { self.show(&kept)? } else { is_message };
+        // A sibling may have told of this edit or reaction, or of the one that it takes back.
+        let takes_back =
+            matches!(kept.message.post.body.content, Content::Reaction { is_on: false, .. });
+        let is_news = match is_shown {
+            true => self.show(&kept)? || self.has_siblings && takes_back,
+            false => is_message || self.has_siblings,
+        };
         // No two files number history alike, so that each knows its own cursors.
         let offset = OVERLAP.as_micros() as u64 + self.born.0 % 1_000_000;
         match position.map(|it| Number(it.0 + offset)) {

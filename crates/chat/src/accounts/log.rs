@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use base::Identity;
@@ -21,6 +22,12 @@ impl Accounts {
     pub fn has_log_news(&mut self) -> bool {
         let progress = self.host.users().progress();
         progress.doubt.is_none() && self.merges.replace(progress.merges) != Some(progress.merges)
+    }
+
+    /// Whether it has followed all that any sibling had stored in the log this long ago. If not, it asks for a read.
+    pub fn freshen_log(&self, age: Duration) -> bool {
+        let users = self.host.users();
+        users.freshen(age) && self.merges == Some(users.progress().merges)
     }
 
     /// Until then the log may yet bring users, accounts and settings.

@@ -52,6 +52,8 @@ pub struct Accounts {
     seated: Vec<AccountId>,
     /// By the keys of their users: the accounts that have moved to other nodes.
     moved: HashMap<String, Vec<AccountId>>,
+    /// Those whose backups say so, and since when. A sibling may have begun a later stay.
+    leaving: BTreeMap<AccountId, base::Instant>,
     may_need_scrub: bool,
     next_scrub: base::Instant,
 }
@@ -80,6 +82,7 @@ impl Accounts {
             with_news,
             seated,
             moved: HashMap::new(),
+            leaving: BTreeMap::new(),
             may_need_scrub: true,
             next_scrub: base::Instant::default(),
         };

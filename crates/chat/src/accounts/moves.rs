@@ -26,7 +26,7 @@ impl Accounts {
         asker: &Asker,
         mut account: Account,
     ) -> Result<(), Failure> {
-        let (id, key, stays) =
+        let (id, key, mut stays) =
             (account.id(), account.key.clone(), std::mem::take(&mut account.stays));
         if id == asker.account {
             driver.merge_account(account)?;
@@ -34,6 +34,8 @@ impl Accounts {
             if !stays.is_empty() {
                 self.host.users().import_account(&asker.user, &key)?;
             }
+            // The new one outranks the earlier ones here. A sibling that heard of their end first would drop the account.
+            stays.retain(|it| !self.host.users().has_stay(&asker.user, *it));
         } else {
             driver.add_account(account)?;
             let noted = self.host.users().import_account(&asker.user, &key);
@@ -47,7 +49,8 @@ impl Accounts {
         Ok(())
     }
 
-    /// Gives up those of these accounts whose backups say that they have moved on.
+    /// Gives up those of these accounts whose backups say that they have moved on, and any that have waited for a
+    /// read of the users' log.
     pub fn give_up_moved(
         &mut self,
         driver: &mut Driver,
@@ -58,8 +61,14 @@ impl Accounts {
             let mut ended = driver.account(*id).into_iter().flat_map(Account::ended_stays);
             ended.any(|it| self.user(*id).and_then(|user| users.stay(&user)) == Some(it))
         };
-        // Until the log is trusted, it may yet bring a later stay.
-        let moved = Vec::from_iter(ids.filter(|_| self.is_log_trusted()).filter(has_moved));
+        // Until the log is trusted and read again, it may yet bring a later stay.
+        let (mut leaving, now) = (self.leaving.clone(), self.host.clock().instant());
+        for id in ids.filter(|_| self.is_log_trusted()).filter(has_moved) {
+            leaving.entry(id).or_insert(now);
+        }
+        let sure = leaving.extract_if(.., |_, since| users.freshen(now - *since));
+        let moved = Vec::from_iter(sure.map(|it| it.0).filter(has_moved));
+        self.leaving = leaving;
         moved.iter().for_each(|id| users.give_up_account(*id));
         if moved.is_empty() { Ok(()) } else { self.follow_log(driver) }
     }

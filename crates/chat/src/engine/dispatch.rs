@@ -263,12 +263,13 @@ impl Engine {
         let shows_room = done
             .as_ref()
             .is_ok_and(|it| is_read || awaits.is_some() || matches!(it, Done::Sent(_)));
-        let is_subscription = matches!(call, Call::Subscribe(_));
+        let is_for_more =
+            matches!(call, Call::Subscribe(_) | Call::Notify { .. } | Call::Unignore { .. });
         let mut rooms = BTreeSet::from_iter(room.filter(|_| shows_room));
-        if is_subscription && shows_room && self.model.driver.account(asker.account).is_some() {
+        if is_for_more && shows_room && self.model.driver.account(asker.account).is_some() {
             rooms.extend(self.view(asker).rooms());
         }
-        let may_be_early = is_subscription || matches!(done, Ok(Done::Sent(_)));
+        let may_be_early = is_for_more || matches!(done, Ok(Done::Sent(_)));
         for &room in &rooms {
             if !(self.model.messages.is_busy(room)
                 || may_be_early && self.model.driver.is_catching_up(room))

@@ -145,9 +145,9 @@ impl Engine {
         Ok(Self {
             searches: Searches::new(),
             notifier: Notifier::open(&mut model, notifications)?,
+            news: News::new(&model),
             model,
             unread,
-            news: News::default(),
             edits: Edits::default(),
             faults,
             turns: Turns::new(),
@@ -235,7 +235,8 @@ impl Engine {
     /// Takes in what the users' log has gained from elsewhere, once it is trusted.
     fn follow_log(&mut self) -> Result<()> {
         let (model, notifier) = (&mut self.model, &mut self.notifier);
-        model.notes.follow_siblings(&mut model.driver, model.accounts.ids());
+        model.notes.follow_siblings(&mut model.driver);
+        model.messages.timeline.has_siblings = model.notes.has_siblings();
         let is_first = !model.accounts.is_log_trusted();
         if !model.accounts.has_log_news() {
             return Ok(());
@@ -258,15 +259,19 @@ impl Engine {
         self.faults.lock().lacks_copy = messages.lacks_copy();
         uplink.ask_for_membership();
         accounts.retire_orphans(driver)?;
+        accounts.give_up_moved(driver, std::iter::empty())?;
         if accounts.is_log_trusted() {
-            notes.tick(driver, &messages.timeline.database)?;
+            notes.tick(
+                driver,
+                (&mut messages.timeline, &messages.channel_marks),
+                accounts.ids(),
+            )?;
         }
-        self.news.note_time(host.clock().wall(), messages.timeline.number());
         let sessions::Blocked { accounts, messages, origins: nodes, .. } =
             (*host.blocked()).clone();
         driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
         self.waiting.tick(host.clock().instant());
-        self.news.encodings.clear();
+        self.news.tick(&mut self.model)?;
         self.edits.renew(&mut self.model)?;
         self.notifier.tick(&self.model)
     }

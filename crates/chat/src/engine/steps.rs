@@ -188,8 +188,8 @@ impl Engine {
                     channel,
                     message.as_deref(),
                 )?;
-                if unread.read > mark {
-                    self.model.notes.tell_mark(me, room, is_pressing);
+                if unread.read > mark && is_pressing {
+                    self.model.notes.hurry();
                 }
                 return answer(json!(unread));
             }
@@ -327,17 +327,13 @@ impl Engine {
             }
             Call::Unignore { who } => {
                 let whom = view.find_account(&who)?;
-                self.model.driver.ignore(me, whom, false)?
+                self.notifier.unignore(&mut self.model, me, whom)?
             }
             Call::Import { account, keep } => return self.import(asker, &account, keep),
-            Call::Notify { room, level, channel: Some(channel) } => {
+            Call::Notify { room, level, channel } => {
                 let room = view.find_room(&room)?;
-                let channel = view.find_channel(room, &channel)?;
-                self.model.driver.set_level_in(me, room, channel, level)?
-            }
-            Call::Notify { room, level, channel: None } => {
-                let room = view.find_room(&room)?;
-                self.notifier.set_level(&mut self.model, asker, room, level)?
+                let channel = channel.map(|it| view.find_channel(room, &it)).transpose()?;
+                self.notifier.set_level(&mut self.model, asker, room, channel, level)?
             }
             Call::BackUp {} => {}
             Call::RemoveSubscription { id } => {
@@ -378,7 +374,10 @@ impl Engine {
             model.messages.timeline.note_import(id, model.host.clock().wall())?;
             model.accounts.begin_nick(&model.driver, &model.messages.timeline, id)?;
         }
-        marked.into_iter().try_for_each(|room| unread.adopt_mark_soon(model, id, room))?;
+        for room in marked {
+            unread.adopt_mark_soon(model, id, room)?;
+            model.tell_mark(id, room, None)?;
+        }
         Ok(Step::Save(id, answer))
     }
 }

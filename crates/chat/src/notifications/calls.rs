@@ -3,12 +3,11 @@
 use client::notifications::{self, SubscriptionId, Subscriptions, Webhook};
 use client::{Code, Id, Refusal, invalid};
 use push::{Target, random};
-use rooms::{Action, Level, Request, RoomId};
+use rooms::{AccountId, ChannelId, Level, Request, RoomId, Silence};
 use serde_json::{Value, json};
 use users::Subject;
 
-use super::tables::{FLOORS, PLAIN_FLOORS};
-use super::{Active, Notifier, Progress, Subscriber, Subscription};
+use super::{Active, Notifier, Progress, Subscription, cutoffs};
 use crate::asker::Asker;
 use crate::call::Call;
 use crate::failure::Failure;
@@ -25,34 +24,54 @@ pub fn turned_off() -> Refusal {
 }
 
 impl Notifier {
+    /// What came while it was quieter stays quiet, and what was due then still is.
     pub fn set_level(
         &mut self,
         model: &mut Model,
         asker: &Asker,
         room: RoomId,
+        channel: Option<ChannelId>,
         level: Level,
     ) -> Result<(), Failure> {
-        // What came while the room was quieter stays quiet, and what was due then still is.
-        let before = View::new(model, asker).account().level(room);
-        if level > before
-            && let Some(subscriber) = self.subscribers.get_mut(&asker.account)
-        {
-            let end = model.messages.timeline.room(room).end;
-            let Subscriber { floors, plain_floors, .. } = subscriber;
-            if before == Level::None {
-                floors.entry(room).and_modify(|floor| *floor = end.max(*floor));
-                FLOORS.put(&model.messages.timeline.database, &asker.account, floors)?;
-            } else {
-                plain_floors.insert(room, end);
-                plain_floors.retain(|room, _| floors.contains_key(room));
-                PLAIN_FLOORS.put(
-                    &model.messages.timeline.database,
-                    &asker.account,
-                    plain_floors,
-                )?;
-            }
+        let (me, account) = (asker.account, View::new(model, asker).account());
+        let before = channel.map_or_else(|| account.level(room), |it| account.level_in(room, it));
+        match channel {
+            Some(channel) => model.driver.set_level_in(me, room, channel, level)?,
+            None => model.driver.set_level(me, room, level)?,
         }
-        Ok(model.driver.set_level(asker.account, room, level)?)
+        let silence = match before {
+            _ if level <= before => return Ok(()),
+            Level::None => Silence::Muted(room, channel),
+            _ => Silence::Plain(room, channel),
+        };
+        self.end_silence(model, me, silence, &[room])
+    }
+
+    pub fn unignore(
+        &self,
+        model: &mut Model,
+        me: AccountId,
+        whom: AccountId,
+    ) -> Result<(), Failure> {
+        let account = model.driver.account(me).filter(|it| it.ignored.contains(&whom));
+        let rooms = account.map(|it| Vec::from_iter(it.rooms.keys().copied()));
+        model.driver.ignore(me, whom, false)?;
+        rooms.map_or(Ok(()), |it| self.end_silence(model, me, Silence::Ignored(whom), &it))
+    }
+
+    /// A later subscription has a later cutoff of its own.
+    fn end_silence(
+        &self,
+        model: &mut Model,
+        account: AccountId,
+        silence: Silence,
+        rooms: &[RoomId],
+    ) -> Result<(), Failure> {
+        if self.serves(account) {
+            let cutoff = cutoffs::make(model, rooms, Vec::new())?;
+            model.driver.set_cutoff(account, silence, cutoff);
+        }
+        Ok(())
     }
 
     pub fn push_key(&mut self, model: &Model) -> Result<String, Failure> {
@@ -66,21 +85,26 @@ impl Notifier {
     /// What the node must read before a call that makes more notify. No clock could tell what was there before it.
     pub fn read_before(&self, view: View, call: &Call) -> Option<Request> {
         let account = view.account();
+        // A sibling may have made it quieter just now.
+        let is_shared = view.notes.has_siblings();
+        let heard = || view.rooms().filter(|it| account.level(*it) != Level::None);
+        let read_heard = || Request::RefreshNews(heard().collect());
         match call {
-            Call::Subscribe(target) if self.known(view, target).is_none() => {
-                let heard = view.rooms().filter(|it| account.level(*it) != Level::None);
-                Some(Request::RefreshNews(heard.collect()))
-            }
-            Call::Notify { room, level, channel }
-                if self.subscribers.contains_key(&view.asker.account) =>
-            {
-                let is_louder = |it: &_| channel.is_some() || *level > account.level(*it);
-                let room = view.find_room(room).ok().filter(is_louder)?;
+            Call::Subscribe(target) if self.known(view, target).is_none() => Some(read_heard()),
+            Call::Notify { room, level, channel } if self.serves(view.asker.account) => {
+                let is_louder =
+                    |it: &_| is_shared || channel.is_some() || *level > account.level(*it);
+                let room =
+                    view.find_room(room).ok().filter(|_| *level > Level::None).filter(is_louder)?;
                 let is_out = matches!(
                     view.driver.room(view.asker.account, room),
                     Err(rooms::Error::NotMember)
                 );
-                (!is_out).then_some(Request::In(room, Action::Refresh))
+                (!is_out).then(|| Request::RefreshNews(vec![room]))
+            }
+            Call::Unignore { who } if self.serves(view.asker.account) => {
+                let whom = view.find_account(who).ok()?;
+                (is_shared || account.ignored.contains(&whom)).then(read_heard)
             }
             _ => None,
         }
@@ -109,12 +133,18 @@ impl Notifier {
             Some(_) => target,
             None => self.check_room_for_one(view).map(|()| target)?,
         };
+        let (rooms, invitations) =
+            (Vec::from_iter(view.rooms()), view.account().unanswered().collect());
         if target.is_push() {
             self.push_key(model)?;
         }
+        let cutoff = match self.active.get(&id) {
+            Some(it) => it.subscription.cutoff.clone(),
+            None => Some(cutoffs::make(model, &rooms, invitations)?),
+        };
         let answer =
             target.secret().map_or(json!({ "id": id }), |secret| json!(Webhook { id, secret }));
-        let subscription = Subscription { account: asker.account, token_hash, target };
+        let subscription = Subscription { account: asker.account, token_hash, target, cutoff };
         let value = super::encode(id, &subscription);
         model.host.users().set(
             Some(&asker.user),

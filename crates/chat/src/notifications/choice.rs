@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use base::Stamp;
 use chat_store::timeline::Kept;
 use client::Id;
 use client::notifications::{Notification, Subject};
-use rooms::{Account, AccountId, Level, Number, Position, RecordId, RoomId};
+use rooms::{Account, AccountId, Cutoff, Level, Number, Position, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
-use super::Notifier;
 use super::tables::{FLOORS, PROGRESS};
+use super::{Notifier, Subscription, cutoffs};
 use crate::answer::{self, Unread};
 use crate::model::Model;
 use crate::view::View;
@@ -29,6 +30,9 @@ pub struct Progress {
     passed: BTreeMap<RoomId, Number>,
     /// Those that it has had, or that were there before it.
     invitations: BTreeSet<RecordId>,
+    /// The time of the account's latest [widening](Account::widenings) as the cursor last moved.
+    #[serde(default)]
+    heeded: Option<Stamp>,
     /// The notification that was tried last, and how often it has failed.
     pub tried: Option<Id<16>>,
     pub failures: u32,
@@ -53,15 +57,48 @@ impl Progress {
                 .into_iter()
                 .flat_map(Account::unanswered)
                 .collect(),
+            heeded: model
+                .driver
+                .account(account)
+                .map(|it| it.widenings().max().unwrap_or_default()),
             tried: None,
             failures: 0,
         }
+    }
+
+    /// That of one which the users' log has brought. A sibling may have made it a while ago.
+    pub(super) fn first(model: &Model, subscription: &Subscription) -> Result<Self> {
+        let present = Self::present(model, subscription.account);
+        let shared = cutoffs::shared_since(model, subscription.account);
+        Ok(match subscription.cutoff.as_ref().zip(shared) {
+            Some((cutoff, shared)) if cutoff.at >= shared => Self {
+                cursor: cutoffs::cursor_before(model, cutoff.at, shared)?,
+                invitations: BTreeSet::new(),
+                ..present
+            },
+            _ => present,
+        })
+    }
+
+    /// Goes back over what it has passed before it knew that the account had asked for more through a sibling.
+    pub(super) fn heed(&mut self, model: &Model, id: AccountId) -> Result<()> {
+        let Some((account, shared)) =
+            model.driver.account(id).zip(cutoffs::shared_since(model, id))
+        else {
+            return Ok(());
+        };
+        let new = || account.widenings().filter(|it| Some(*it) > self.heeded);
+        if let Some(first) = new().min().filter(|_| self.heeded.is_some()) {
+            self.cursor = self.cursor.min(cutoffs::cursor_before(model, first, shared)?);
+        }
+        self.heeded = new().max().or(self.heeded).or(Some(Stamp(0)));
+        Ok(())
     }
 }
 
 impl Notifier {
     /// Gives each new room of a subscriber its floor. History is placed by its times, so whatever of it
-    /// the node has yet to read lies below the present.
+    /// the node has yet to read lies below the present. A join through a sibling may lie further back.
     pub fn set_floors(&mut self, model: &mut Model, id: AccountId) -> Result<()> {
         let subscriber = self.subscribers.get_mut(&id);
         let Some((subscriber, account)) = subscriber.zip(model.driver.account(id)) else {
@@ -70,10 +107,12 @@ impl Notifier {
         if subscriber.floors.keys().eq(account.rooms.keys()) {
             return Ok(());
         }
+        let shared = cutoffs::shared_since(model, id);
         let floor = |id: &RoomId| {
             let room = model.messages.timeline.room(*id);
             let end = if room.has_history { room.end } else { Position::at(model.clock().wall()) };
-            (*id, subscriber.floors.get(id).copied().unwrap_or(end))
+            let entered = shared.map_or(end, |it| Position::at(it.max(account.entered_at(*id))));
+            (*id, subscriber.floors.get(id).copied().unwrap_or(end.min(entered)))
         };
         subscriber.floors = account.rooms.keys().map(floor).collect();
         model.messages.timeline.must_sync = true;
@@ -121,10 +160,11 @@ impl Notifier {
     pub(super) fn next_notification(
         &self,
         view: View,
+        cutoff: Option<&Cutoff>,
         progress: &mut Progress,
         through: Number,
     ) -> Result<Option<Found>> {
-        if let Some(invitation) = self.next_invitation(view, progress) {
+        if let Some(invitation) = self.next_invitation(view, cutoff, progress) {
             return Ok(Some(Found::Notification(invitation.into())));
         }
         let (Progress { cursor, passed, .. }, account) = (progress, view.account());
@@ -136,25 +176,26 @@ impl Notifier {
         passed.retain(|room, from| is_heard(room) && from < cursor);
         if let Some((room, from)) = passed.iter_mut().find(|it| is_open(it.0)) {
             *from = stale.max(*from);
-            return self.next_message(view, &[*room], from, *cursor);
+            return self.next_message(view, cutoff, &[*room], from, *cursor);
         }
         let has_news = |room: &RoomId| view.timeline.room(*room).number > *cursor;
         let (open, closed): (Vec<_>, _) =
             view.rooms().filter(has_news).filter(is_heard).partition(is_open);
         closed.into_iter().for_each(|room| _ = passed.entry(room).or_insert(*cursor));
-        self.next_message(view, &open, cursor, through)
+        self.next_message(view, cutoff, &open, cursor, through)
     }
 
     fn next_message(
         &self,
         view: View,
+        cutoff: Option<&Cutoff>,
         rooms: &[RoomId],
         cursor: &mut Number,
         through: Number,
     ) -> Result<Option<Found>> {
         let (posts, end) = view.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
         for (number, room, row) in posts {
-            match self.notification(view, &view.timeline.row(room, row)?)? {
+            match self.notification(view, cutoff, &view.timeline.row(room, row)?)? {
                 Some(Found::Doubt(_)) if self.doubts.is_sure(room, number) => {}
                 Some(found) => {
                     *cursor = number;
@@ -167,11 +208,20 @@ impl Notifier {
         Ok(None)
     }
 
-    fn next_invitation(&self, view: View, progress: &mut Progress) -> Option<Notification> {
+    fn next_invitation(
+        &self,
+        view: View,
+        cutoff: Option<&Cutoff>,
+        progress: &mut Progress,
+    ) -> Option<Notification> {
         if !view.asker.sees_all() {
             return None;
         }
         let open: Vec<_> = view.driver.invitations(view.asker.account).collect();
+        let old = open.iter().filter(|(it, invited)| {
+            cutoff.is_some_and(|cutoff| cutoff.names(it.id)) || is_stale(view, invited.sent_at)
+        });
+        progress.invitations.extend(old.map(|it| it.0.id));
         // A second one to the same room is no news.
         let had = open.iter().filter(|(it, _)| progress.invitations.contains(&it.id));
         let rooms: BTreeSet<_> = had.map(|(it, _)| it.body.address.id()).collect();
@@ -204,33 +254,37 @@ impl Notifier {
         })
     }
 
-    fn notification(&self, view: View, kept: &Kept) -> Result<Option<Found>> {
+    fn notification(
+        &self,
+        view: View,
+        cutoff: Option<&Cutoff>,
+        kept: &Kept,
+    ) -> Result<Option<Found>> {
         let (account, author) = (view.account(), kept.message.post.author);
         let channel = view.channel_of(kept);
-        let subscriber = &self.subscribers[&view.asker.account];
-        let floor = subscriber.floors.get(&kept.room);
+        let floor = self.subscribers[&view.asker.account].floors.get(&kept.room);
         let is_unread = view.messages.stays_shown(view.driver, kept)
             && kept.is_placed()
             && floor.is_some_and(|it| kept.position > Some(view.mark(kept.room, channel).max(*it)))
             && author != view.asker.account
-            && !account.ignored.contains(&author);
-        // The note by which a sibling has told of it would be forgotten.
-        let is_stale = view.notes.has_siblings()
-            && view.clock().wall() - kept.message.published > push::MAX_AGE;
-        if !is_unread || is_stale {
+            && !account.ignored.contains(&author)
+            && !view.notes.marks.has_read(view.asker.account, kept, channel);
+        let level = account.level_in(kept.room, channel);
+        if !is_unread || level == Level::None || is_stale(view, kept.message.published) {
             return Ok(None);
         }
         let message = view.message(kept)?;
-        let level = account.level_in(kept.room, channel);
-        let wants_all =
-            level == Level::All && kept.position > subscriber.plain_floors.get(&kept.room).copied();
-        if level == Level::None {
+        let wants_all = level == Level::All && !cutoffs::was_silent(view, kept, channel, false)?;
+        let text = message.text.as_deref().unwrap_or_default();
+        let is_due = message.folded.is_none() && (message.mentions_me || wants_all);
+        if !(is_due || wants_all || view.may_be_called(kept, text))
+            || !wants_all && cutoffs::was_silent(view, kept, channel, true)?
+            || cutoff.map_or(Ok(false), |it| cutoffs::precedes(view, kept, it))?
+        {
             return Ok(None);
         }
-        if message.folded.is_some() || !message.mentions_me && !wants_all {
-            let text = message.text.as_deref().unwrap_or_default();
-            let is_in_doubt = wants_all || view.may_be_called(kept, text);
-            return Ok(is_in_doubt.then_some(Found::Doubt(kept.room)));
+        if !is_due {
+            return Ok(Some(Found::Doubt(kept.room)));
         }
         let room = view.summary(kept.room, Unread::default());
         let data = Subject {
@@ -253,4 +307,9 @@ impl Notifier {
             Notification { r#type: "message".into(), timestamp: message.sent_at, data };
         Ok(Some(Found::Notification(notification.into())))
     }
+}
+
+/// Whether the note by which a sibling has told of something from that time would be forgotten.
+fn is_stale(view: View, time: Stamp) -> bool {
+    view.notes.has_siblings() && view.clock().wall() - time > push::MAX_AGE
 }

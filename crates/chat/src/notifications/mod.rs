@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `calls` | what users ask |
 //! | `choice`, `ages` | what notifies, and for how long |
+//! | `cutoffs` | from where it does, after a user has asked for more |
 //! | `schedule` | when each subscription is served, and retried |
 //! | `siblings` | which of several nodes sends it |
 //! | `tables` | what is on disk |
@@ -13,6 +14,7 @@
 mod ages;
 mod calls;
 mod choice;
+mod cutoffs;
 mod doubts;
 mod schedule;
 mod siblings;
@@ -26,7 +28,7 @@ use base::Instant;
 use client::Refusal;
 use client::notifications::SubscriptionId;
 use push::{Notifications, Target, Vapid};
-use rooms::{AccountId, Number, Position, RoomId};
+use rooms::{AccountId, Cutoff, Number, Position, RoomId};
 use serde::{Deserialize, Serialize};
 use users::{Id, RateLimit, Subject, User, hash};
 
@@ -38,7 +40,7 @@ use crate::model::Model;
 use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
-use tables::{FLOORS, LEVELS, PLAIN_FLOORS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
+use tables::{FLOORS, LEVELS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
 
 pub struct Notifier {
     config: Notifications,
@@ -56,6 +58,9 @@ struct Subscription {
     /// It has this token's limits, and ends with it.
     token_hash: Id,
     target: Target,
+    /// Releases before 0.6.0 made none.
+    #[serde(default)]
+    cutoff: Option<Cutoff>,
 }
 
 /// An account that has subscriptions.
@@ -63,8 +68,6 @@ struct Subscriber {
     subscriptions: BTreeSet<SubscriptionId>,
     /// The position in each room up to which nothing notifies, though it may be unread.
     floors: BTreeMap<RoomId, Position>,
-    /// The same for messages with no mention, in rooms whose level has been raised.
-    plain_floors: BTreeMap<RoomId, Position>,
     rate: RateLimit,
 }
 
@@ -78,13 +81,16 @@ struct Active {
     saved_at: Instant,
     /// The number up to which it is being served.
     through: Number,
+    /// When it took that on, or came to try again, and when its next request was due.
+    taken_at: Instant,
+    due_at: Instant,
     state: State,
     /// Of its last try.
     problem: Option<String>,
     was_slow: bool,
     /// For the room of its next message to be read.
     waits_since: Option<Instant>,
-    /// The same for the siblings' notes.
+    /// The same for what its siblings have stored.
     asks_since: Option<Instant>,
 }
 
@@ -147,8 +153,7 @@ impl Notifier {
         self.end_subscriptions(model, gone.collect())?;
 
         let timeline = &model.messages.timeline.database;
-        let (mut progress, floors) =
-            (PROGRESS.load(timeline)?, [FLOORS.load(timeline)?, PLAIN_FLOORS.load(timeline)?]);
+        let (mut progress, floors) = (PROGRESS.load(timeline)?, FLOORS.load(timeline)?);
         let (known, mut ended) =
             (BTreeSet::from_iter(self.subscribers.keys().copied()), Vec::new());
         for (id, subscription) in all {
@@ -161,18 +166,17 @@ impl Notifier {
             match (self.active.get_mut(&id), model.accounts.of_user(&user.key)) {
                 (Some(active), _) => active.subscription = subscription,
                 (None, Some(own)) if own == account => {
-                    let progress = saved.unwrap_or_else(|| Progress::present(model, account));
+                    let progress =
+                        saved.map_or_else(|| Progress::first(model, &subscription), Ok)?;
                     self.activate(model, id, subscription, user, progress)?
                 }
                 (None, own) => ended.extend((own.is_some() && is_trusted).then_some(id)),
             }
         }
         self.end_subscriptions(model, ended)?;
-        let [floors, plain_floors] = floors;
         for (account, subscriber) in self.subscribers.iter_mut().filter(|it| !known.contains(it.0))
         {
             subscriber.floors = floors.get(account).cloned().unwrap_or_default();
-            subscriber.plain_floors = plain_floors.get(account).cloned().unwrap_or_default();
         }
         // Until then the log may yet bring their subscriptions.
         if is_trusted {
@@ -180,14 +184,8 @@ impl Notifier {
             Vec::from_iter(new).into_iter().try_for_each(|it| self.set_floors(model, it))?;
             let timeline = &model.messages.timeline.database;
             progress.keys().try_for_each(|id| PROGRESS.remove(timeline, id))?;
-            for account in floors
-                .keys()
-                .chain(plain_floors.keys())
-                .filter(|it| !self.subscribers.contains_key(it))
-            {
-                FLOORS.remove(timeline, account)?;
-                PLAIN_FLOORS.remove(timeline, account)?;
-            }
+            let mut gone = floors.keys().filter(|it| !self.subscribers.contains_key(it));
+            gone.try_for_each(|account| FLOORS.remove(timeline, account))?;
         }
         Ok(())
     }
@@ -206,19 +204,20 @@ impl Notifier {
             self.subscribers.entry(subscription.account).or_insert_with(|| Subscriber {
                 subscriptions: BTreeSet::new(),
                 floors: BTreeMap::new(),
-                plain_floors: BTreeMap::new(),
                 rate: schedule::rate(),
             });
         subscriber.subscriptions.insert(id);
         let (saved, through, state) = (progress.cursor, progress.cursor, State::Idle);
-        let was_slow = progress.failures > 0;
+        let (was_slow, now) = (progress.failures > 0, model.clock().instant());
         let active = Active {
             subscription,
             user,
             progress,
             saved,
-            saved_at: model.clock().instant(),
+            saved_at: now,
             through,
+            taken_at: now,
+            due_at: now,
             state,
             problem: None,
             was_slow,
@@ -226,6 +225,8 @@ impl Notifier {
             asks_since: None,
         };
         self.active.insert(id, active);
+        // Its account's news may all have come already.
+        self.go_on(model, id);
         Ok(())
     }
 
@@ -258,7 +259,6 @@ impl Notifier {
         if subscriber.subscriptions.is_empty() {
             self.subscribers.remove(&account);
             FLOORS.remove(&model.messages.timeline.database, &account)?;
-            PLAIN_FLOORS.remove(&model.messages.timeline.database, &account)?;
         }
         PROGRESS.remove(&model.messages.timeline.database, &id)
     }

@@ -41,6 +41,8 @@ const RATE: NonZero<u32> = NonZero::new(20).unwrap();
 const BURST: NonZero<u32> = NonZero::new(200).unwrap();
 /// A subscription that is held up by its account's limits looks again after this.
 const RECHECK: Duration = Duration::from_millis(100);
+/// One that a sibling may be about to serve does after this.
+const STAND_BY: Duration = Duration::from_millis(500);
 /// The engine works on notifications for this long at a time, and then for thrice as long on chat alone.
 const SLICE: Duration = Duration::from_millis(1);
 /// A message waits at most this long for its room to be read, which may delete it.
@@ -215,14 +217,16 @@ impl Notifier {
     }
 
     /// Ends what it is being served, and then takes on all that has come since.
-    fn go_on(&mut self, model: &Model, id: SubscriptionId) {
+    pub(super) fn go_on(&mut self, model: &Model, id: SubscriptionId) {
         let (last, it) = (model.messages.timeline.number(), self.active(id));
-        (it.waits_since, it.asks_since) = (None, None);
+        let now = model.clock().instant();
+        (it.waits_since, it.asks_since, it.due_at) = (None, None, now);
         if it.progress.cursor < it.through {
             self.serve_in(model, id, Duration::ZERO);
         } else if std::mem::replace(&mut it.through, last) < last {
             let wait = if it.subscription.target.is_push() { GRACE } else { Duration::ZERO };
             let wait = wait + it.deference(model);
+            (it.taken_at, it.due_at) = (now, now + wait);
             self.serve_in(model, id, wait);
         } else {
             it.state = State::Idle;
@@ -251,19 +255,29 @@ impl Notifier {
             return Ok(());
         };
         let (sidings, bell) = (slots.sidings.clone(), self.schedule.bell.clone());
-        let mut progress = it.progress.clone();
-        let notification =
-            match self.next_notification(View::new(model, &asker), &mut progress, it.through)? {
-                Some(Found::Notification(notification)) => *notification,
-                Some(Found::Doubt(room)) => {
-                    self.await_log(model, id, room);
-                    return Ok(());
-                }
-                None => return self.pass(model, id, progress),
-            };
+        let (mut progress, cutoff) = (it.progress.clone(), it.subscription.cutoff.as_ref());
+        progress.heed(model, asker.account)?;
+        let notification = match self.next_notification(
+            View::new(model, &asker),
+            cutoff,
+            &mut progress,
+            it.through,
+        )? {
+            Some(Found::Notification(notification)) => *notification,
+            Some(Found::Doubt(room)) => {
+                self.await_log(model, id, room);
+                return Ok(());
+            }
+            None => return self.pass(model, id, progress),
+        };
         let turn = self.active(id).turn(model, id, &notification.data)?;
         if turn == Turn::Over {
             return self.pass(model, id, progress);
+        }
+        if turn == Turn::Anothers {
+            self.active(id).due_at = model.clock().instant() + STAND_BY;
+            self.serve_in(model, id, STAND_BY);
+            return Ok(());
         }
         if self.awaits_room(model, id, &notification)
             || turn == Turn::Unknown
@@ -272,6 +286,7 @@ impl Notifier {
             self.serve_in(model, id, RECHECK);
             return Ok(());
         }
+        self.active(id).on_request(model);
         progress.tried = Some(notification.data.id);
         asker.charge(size(&notification));
         let name = blake3::hash(&[id.0, notification.data.room.0, notification.data.id.0].concat());
@@ -374,6 +389,8 @@ impl Notifier {
             Some(_) => it.progress.failures += 1,
             None => (it.progress, it.progress.failures) = (progress, 0),
         }
+        it.due_at = model.clock().instant() + retry.unwrap_or_default();
+        it.taken_at = retry.map_or(it.taken_at, |_| it.due_at);
         self.serve_in(model, id, retry.unwrap_or_default());
         self.save_progress(model, id)
     }

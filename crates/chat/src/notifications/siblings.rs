@@ -1,8 +1,8 @@
 //! Which sibling sends a notification.
 //!
 //! Each has its own cursor, and tells the others what it has sent. The later a node has joined, the longer it waits
-//! for such a note, and it leaves a subscription alone while another serves that. So there is no leader to lose,
-//! and a node that dies between a request and its note has that one repeated.
+//! for such a note, and it leaves a subscription alone while another serves that, or says that it is behind.
+//! So there is no leader to lose, and a node that dies between a request and its note has that one repeated.
 
 use std::time::Duration;
 
@@ -20,13 +20,19 @@ use crate::view::View;
 
 /// How much longer each waits than the one before it.
 const HEAD_START: Duration = Duration::from_secs(10);
-/// Notes that were read so lately will do.
+/// Notes that were read so shortly before they were wanted will do, unless that has been longer ago than the second.
 const FRESH: Duration = Duration::from_secs(1);
+const STALE: Duration = Duration::from_secs(4);
+/// A node is behind if a request has waited so long.
+const LATE: Duration = Duration::from_secs(2);
 
 #[derive(PartialEq)]
 pub(super) enum Turn {
     Own,
+    /// It has yet to read what decides that.
     Unknown,
+    /// A sibling is at work, and may come to it.
+    Anothers,
     /// A sibling has sent it.
     Over,
 }
@@ -49,8 +55,13 @@ impl Active {
         own: SubscriptionId,
         of: &Subject,
     ) -> Result<Turn> {
+        let now = model.clock().instant();
+        let since = *self.asks_since.get_or_insert(now);
+        let is_patient = now - since < CATCH_UP;
         if !self.is_shared(model) {
-            return Ok(Turn::Own);
+            let account = model.driver.account(self.subscription.account);
+            let is_catching_up = account.is_some_and(|it| it.is_catching_up);
+            return Ok(if is_catching_up && is_patient { Turn::Unknown } else { Turn::Own });
         }
         // A sibling may have had the message under another try's id.
         let (room, id) = (RoomId(MessageId(of.room.0)), RecordId(MessageId(of.id.0)));
@@ -58,15 +69,32 @@ impl Active {
         if ids.any(|it| model.notes.was_sent(own, Id(it.0.0))) {
             return Ok(Turn::Over);
         }
-        let now = model.clock().instant();
-        let since = *self.asks_since.get_or_insert(now);
-        let has_read = model.notes.has_read_since(&model.driver, since, FRESH);
-        if !has_read && now - since < CATCH_UP {
-            return Ok(Turn::Unknown);
+        let deference = self.deference(model);
+        let has_read = model.notes.has_read_since(&model.driver, since.max(now - STALE), FRESH);
+        if model.notes.was_served_within(own, (HEAD_START + deference) / 2) {
+            self.asks_since = None;
+            return Ok(Turn::Anothers);
         }
+        // Without the notes it may repeat a notification. They usually spare a later sibling the other reads.
+        let has_notes = has_read || !is_patient;
+        let knows_choices = (has_notes || deference.is_zero()) && self.knows_choices(model);
+        Ok(if has_notes && knows_choices { Turn::Own } else { Turn::Unknown })
+    }
+
+    /// Whether it has all that its user had chosen through any sibling when the news came. If not, it reads that.
+    fn knows_choices(&self, model: &mut Model) -> bool {
+        let now = model.clock().now();
+        let age = CATCH_UP.min(now.instant - self.taken_at);
+        model.driver.freshen_backup(now, self.subscription.account, age)
+            & model.accounts.freshen_log(age)
+    }
+
+    /// A request of its is about to leave.
+    pub(super) fn on_request(&mut self, model: &mut Model) {
         self.asks_since = None;
-        let silence = (HEAD_START + self.deference(model)) / 2;
-        Ok(if model.notes.was_served_within(own, silence) { Turn::Unknown } else { Turn::Own })
+        if self.is_shared(model) && model.clock().since(self.due_at) > LATE {
+            model.notes.tell_behind();
+        }
     }
 }
 

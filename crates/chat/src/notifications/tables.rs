@@ -18,4 +18,3 @@ pub const LEVELS: Table<AccountId, BTreeMap<RoomId, Level>> = Table::new("levels
 /// In the timeline.
 pub const PROGRESS: Table<SubscriptionId, Progress> = Table::new("notified");
 pub const FLOORS: Table<AccountId, BTreeMap<RoomId, Position>> = Table::new("floors");
-pub const PLAIN_FLOORS: Table<AccountId, BTreeMap<RoomId, Position>> = Table::new("plain_floors");

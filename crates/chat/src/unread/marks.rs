@@ -10,6 +10,7 @@ use crate::asker::Asker;
 use crate::failure::Failure;
 use crate::messages::Placed;
 use crate::model::Model;
+use crate::notes::Heard;
 use crate::view::View;
 
 /// Of those that siblings have told of.
@@ -35,10 +36,8 @@ impl Unread {
         if let Some(channel) = channel.filter(|_| model.driver.is_community(room)) {
             if self.mark_channel(model, asker.account, room, channel, position)? {
                 model.messages.timeline.owes_sync = true;
-                if model.notes.has_siblings() {
-                    let mark = model.messages.timeline.mark(room, position, asker.account)?;
-                    model.notes.tell_channel_mark(asker.account, room, channel, mark);
-                }
+                model.tell_mark(asker.account, room, Some(channel))?;
+                model.tell_mark(asker.account, room, None)?;
             }
             let all = self.counts.by_channel(View::new(model, asker), room)?.channels;
             return Ok(all
@@ -49,35 +48,51 @@ impl Unread {
         }
         if position > View::new(model, asker).account().mark(room) {
             self.set_mark(model, asker.account, room, position)?;
+            model.tell_mark(asker.account, room, None)?;
             model.messages.timeline.owes_sync = true;
         }
         Ok(self.counts.count(View::new(model, asker), room)?)
     }
 
-    /// Moves marks as far as siblings have, once their rooms have been read here.
+    /// Moves marks as far as siblings have, once their rooms have been read here, and again as the messages come
+    /// that they name.
     pub fn follow_siblings(&mut self, model: &mut Model) -> Result<()> {
         let Model { driver, messages, notes, .. } = &mut *model;
-        let is_due = |&(account, room, _): &(AccountId, RoomId, _), _: &mut _| {
-            driver.account(account).is_none_or(|it| match it.rooms.contains_key(&room) {
-                true => messages.has_read(driver, room) && !driver.is_catching_up(room),
-                false => !it.is_catching_up,
-            })
+        let is_due = |&((account, room, _), _): &((AccountId, RoomId, _), _), it: &mut Heard| {
+            it.lacks.is_none_or(|(_, number)| number < messages.timeline.room(room).number)
+                && driver.account(account).is_some_and(|it| it.rooms.contains_key(&room))
+                && messages.has_read(driver, room)
+                && !driver.is_catching_up(room)
         };
-        for ((account, room, channel), mark) in
-            Vec::from_iter(notes.marks.extract_if(.., is_due).take(MARKS_A_ROUND))
+        for (key, mut heard) in
+            Vec::from_iter(notes.marks.0.extract_if(.., is_due).take(MARKS_A_ROUND))
         {
-            let Some(own) = model.driver.account(account).filter(|it| it.rooms.contains_key(&room))
-            else {
-                continue;
+            let (place @ (_, room, _), timeline) = (key.0, &model.messages.timeline);
+            let number = timeline.room(room).number;
+            let lacking = match heard.lacks {
+                Some((tag, _)) if !timeline.has_tag(room, tag)? => Some(tag),
+                _ => self.follow_mark(model, place, &heard.mark)?,
             };
-            let position = model.messages.timeline.locate(room, &mark, account)?;
-            if let Some(channel) = channel {
-                self.mark_channel(model, account, room, channel, position)?;
-            } else if position > own.mark(room) {
-                self.set_mark(model, account, room, position)?;
-            }
+            heard.lacks = lacking.map(|tag| (tag, number));
+            model.notes.marks.0.extend(lacking.map(|_| (key, heard)));
         }
         Ok(())
+    }
+
+    /// Returns the tag of a message that the mark names, and the room lacks.
+    fn follow_mark(
+        &mut self,
+        model: &mut Model,
+        (account, room, channel): (AccountId, RoomId, Option<ChannelId>),
+        mark: &Mark,
+    ) -> Result<Option<[u8; 4]>> {
+        let position = model.messages.timeline.locate(room, mark, account)?;
+        if let Some(channel) = channel {
+            self.mark_channel(model, account, room, channel, position)?;
+        } else if model.driver.account(account).is_some_and(|it| position > it.mark(room)) {
+            self.set_mark(model, account, room, position)?;
+        }
+        model.messages.timeline.first_lacking(room, mark)
     }
 
     pub(super) fn set_mark(
@@ -130,7 +145,8 @@ impl Unread {
             false => self.put_mark(model, account, room, position)?,
         }
         model.driver.save_account(account);
-        Ok(())
+        model.notes.hurry();
+        model.tell_mark(account, room, None)
     }
 
     /// Once the room has been read, finds the place here of a mark from another timeline.

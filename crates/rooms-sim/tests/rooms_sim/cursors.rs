@@ -45,6 +45,34 @@ fn a_request_from_the_same_node_brings_its_message_once_to_every_cursor() {
 }
 
 #[test]
+fn one_who_returns_to_a_room_that_was_dropped_is_told_so_once() {
+    for has_neighbour in [false, true] {
+        Town::run(network(), async |town| {
+            let (ada, bob, room) = town.pair("public").await;
+            let (dan, here) = (Person::new(&town, bob.node, "dan"), json!({ "room": room }));
+            let link = ada.call("link", here.clone()).await;
+            ada.say(&room, "old").await;
+            bob.sees(&room, &["old"]).await;
+            bob.call("leave", here).await;
+            town.sleep(Duration::from_secs(1200)).await;
+            if has_neighbour {
+                dan.call("join", link.clone()).await;
+                dan.sees(&room, &["old"]).await;
+            }
+            let mut cursor = bob.me().await["cursor"].take();
+            bob.call("join", link).await;
+            bob.sees(&room, &["old"]).await;
+            town.restart(bob.node);
+            for is_rebuilt in [true, false] {
+                let mut updates = bob.call("updates", json!({ "after": cursor })).await;
+                assert_eq!(updates["rebuilt"], is_rebuilt);
+                cursor = updates["cursor"].take();
+            }
+        });
+    }
+}
+
+#[test]
 fn one_whose_removal_is_undone_gets_what_came_meanwhile() {
     Town::run(network(), async |town| {
         let (ada, bob, room) = town.pair("public").await;

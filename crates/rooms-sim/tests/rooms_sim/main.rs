@@ -9,6 +9,7 @@ mod limits;
 mod moderation;
 mod moves;
 mod settings;
+mod siblings;
 mod trials;
 mod tries;
 

@@ -15,18 +15,11 @@ use crate::ChannelId;
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{
-    Account, AccountId, Address, Error, Invited, Joined, Kind, Level, MAX_ROOMS, Mark, Network,
-    Position, RecordId, Room, RoomId,
+    Account, AccountId, Address, Error, Invited, Joined, Kind, Level, MAX_ROOMS, Mark, Position,
+    RecordId, Room, RoomId,
 };
 
 impl Account {
-    fn answer(&mut self, network: &Network, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
-        let open = self.invitations(network).map(|(it, _)| it);
-        for it in open.filter(is_meant).collect::<Vec<_>>() {
-            self.inbox.entry(it.id).and_modify(|it| it.is_answered = true);
-        }
-    }
-
     /// `None` if the room is not on its list.
     pub(super) fn standing(&self, room: &Room) -> Option<Standing> {
         let (joined, person) = (self.rooms.get(&room.id)?, room.roster.person(self.id()));
@@ -313,19 +306,28 @@ impl<E: Clone> Driver<E> {
         let is_accepted = self.accepted(id, invitation).is_some();
         let account = self.accounts.get(&id).ok_or(Error::NoAccount)?;
         account.inbox.get(&invitation).filter(|_| !is_accepted).ok_or(Error::NoInvitation)?;
-        let open = Vec::from_iter(account.invitations(&self.cx.network).map(|it| it.0));
-        if let Some(Signed { author, body, .. }) = open.iter().find(|it| it.id == invitation) {
-            let alike =
-                open.iter().filter(|it| it.author == *author && it.body.address == body.address);
-            alike.for_each(|it| self.change(id, Fact::Declined(it.id)));
+        let open =
+            account.invitations(&self.cx.network).map(|it| it.0).find(|it| it.id == invitation);
+        if let Some(Signed { author, body, .. }) = open {
+            self.answer(id, |it| it.author == author && it.body.address == body.address);
         }
         self.announce_change(id);
         Ok(())
     }
 
-    pub(super) fn answer(&mut self, id: AccountId, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
-        self.tidy_inbox(id, |Self { accounts, cx, .. }| {
-            accounts.entry(id).and_modify(|it| it.answer(&cx.network, is_meant));
+    /// Ends these open invitations on every node that has the account.
+    fn answer(&mut self, id: AccountId, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
+        let open = self.accounts[&id].invitations(&self.cx.network).map(|it| it.0);
+        for invitation in Vec::from_iter(open.filter(is_meant).map(|it| it.id)) {
+            self.change(id, Fact::Answered(invitation));
+        }
+    }
+
+    /// The account's backup has its answer.
+    pub(super) fn close_invitation(&mut self, id: AccountId, invitation: RecordId) {
+        self.tidy_inbox(id, |it| {
+            let invited = it.accounts.get_mut(&id).and_then(|it| it.inbox.get_mut(&invitation));
+            invited.into_iter().for_each(|it| it.is_answered = true);
         });
     }
 
@@ -400,13 +402,13 @@ impl<E: Clone> Driver<E> {
         self.account(id).ok_or(Error::NoAccount)?;
         let (entry, done) = match outcome {
             Outcome::Done(done) => return Ok(done),
-            Outcome::Joined(entry) => {
-                self.answer(id, |it| it.body.address.id() == room);
-                (entry, Done::Joined(room))
-            }
+            Outcome::Joined(entry) => (entry, Done::Joined(room)),
             Outcome::Left(entry) => (entry, Done::Ok),
         };
         self.apply(id, [(entry, self.cx.now.wall)]);
+        if done == Done::Joined(room) {
+            self.answer(id, |it| it.body.address.id() == room);
+        }
         Ok(done)
     }
 

@@ -45,7 +45,7 @@ pub enum Request {
     RefreshBackup,
     /// The same for who is in the account's rooms.
     RefreshLogs,
-    /// The same for all that could notify it: its inbox, and the messages of these rooms.
+    /// The same for all that could notify it: its inbox, its backup, and the messages of these rooms.
     RefreshNews(Vec<RoomId>),
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use base::{Instant, Stamp};
+use base::{Instant, Now, Stamp};
 
 use super::api::{Done, Output, Source, Ticket};
 use super::feed::{Feed, LONGEST_UNREAD};
@@ -14,10 +14,12 @@ use super::jobs::{MAX_JOBS, PATIENCE};
 use super::space::upkeep_interval;
 use super::{Cx, Driver};
 use crate::backup::{Entry, Fact};
-use crate::{Account, AccountId, Error, Stay};
+use crate::{Account, AccountId, Cutoff, Error, Silence, Stay};
 
 /// The pause after a publish that has failed. It doubles, up to that between two upkeeps.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
+/// The least time between two reads that nobody's call waits for.
+const READ_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) struct Backup<E> {
     pub feed: Feed<E>,
@@ -90,7 +92,7 @@ impl<E: Clone> Backup<E> {
             return;
         }
         self.next_upkeep = cx.now.instant + upkeep_interval(cx, retention);
-        account.forget_declines(cx.now.wall - 2 * retention.max(cx.network.retention));
+        account.forget_spent(cx.now.wall - 2 * retention.max(cx.network.retention));
         self.is_fading = !account.fading(cx.now.wall - retention / 2).is_empty();
         if !self.is_fading {
             return;
@@ -127,6 +129,23 @@ impl<E: Clone> Driver<E> {
     /// Tells the nodes from which the account has come to give it up.
     pub fn end_stays(&mut self, id: AccountId, stays: Vec<Stay>) {
         stays.into_iter().for_each(|stay| self.change(id, Fact::Ended(stay)));
+    }
+
+    /// Notes where that has ended.
+    pub fn set_cutoff(&mut self, id: AccountId, silence: Silence, cutoff: Cutoff) {
+        self.change(id, Fact::Cutoff(silence, cutoff));
+    }
+
+    /// Whether it has all that any node had stored for the account this long ago. If not, it starts a read.
+    pub fn freshen_backup(&mut self, now: Now, id: AccountId, age: Duration) -> bool {
+        self.cx.now = now;
+        self.backups.get_mut(&id).is_none_or(|Backup { feed, .. }| {
+            let is_fresh = feed.was_read_within(&self.cx, age);
+            if !is_fresh {
+                feed.freshen(&mut self.cx, READ_PAUSE);
+            }
+            is_fresh
+        })
     }
 
     pub(super) fn back_up(&mut self, call: u64, id: AccountId) -> Result<(), Error<E>> {
@@ -183,8 +202,8 @@ impl<E: Clone> Driver<E> {
                         .into_iter()
                         .for_each(|it| _ = it.accounts.remove(&id));
                 }
-                Fact::Declined(invitation) => self.answer(id, |it| it.id == invitation),
-                Fact::Ignores(..) | Fact::Level(..) | Fact::Ended(_) => {}
+                Fact::Answered(invitation) => self.close_invitation(id, invitation),
+                Fact::Ignores(..) | Fact::Level(..) | Fact::Ended(_) | Fact::Cutoff(..) => {}
             }
         }
         if has_copies || has_news {

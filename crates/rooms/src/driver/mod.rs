@@ -400,6 +400,17 @@ impl<E: Clone> Driver<E> {
         standing.max_by_key(|it| it.rank()).map(|it| it.post.id)
     }
 
+    /// Whether the room's records name the post or its author. If not, it may just have overtaken their entrance.
+    pub fn knows_of(&self, room: RoomId, it: &Try) -> bool {
+        self.spaces.get(&room).is_some_and(|Space { room, .. }| {
+            let (author, person) = (it.post.author, room.roster.person(it.post.author));
+            room.is_deleted(it)
+                || room.presences(author).next().is_some()
+                || person.has_had_grant()
+                || !person.all_removals().is_empty()
+        })
+    }
+
     /// Whether `author` has deleted their message, which nothing undoes.
     pub fn is_retracted(&self, room: RoomId, id: RecordId, author: AccountId) -> bool {
         self.spaces.get(&room).is_some_and(|space| space.room.is_retracted(id, author))
@@ -553,7 +564,7 @@ impl<E: Clone> Driver<E> {
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::ReadLog(need))
             }
             Request::RefreshNews(rooms) => {
-                return self.refresh(call, id, vec![Source::Inbox(id)], rooms);
+                return self.refresh(call, id, vec![Source::Inbox(id), Source::Backup(id)], rooms);
             }
             Request::RefreshInbox => {
                 return self.refresh(call, id, vec![Source::Inbox(id)], Vec::new());

@@ -73,6 +73,11 @@ impl Users {
         self.state.lock().replica.log.account(user.id).map(|it| it.stay(user.id))
     }
 
+    /// Whether that is one of the user's stays here, present or past.
+    pub fn has_stay(&self, user: &User, stay: Stay) -> bool {
+        self.state.lock().replica.log.accounts(user.id).any(|it| it.stay(user.id) == stay)
+    }
+
     /// Erases the key of an account that has moved to another node. That holds at once, even if the disk fails.
     pub fn give_up_account(&self, id: AccountId) {
         let state = &mut *self.state.lock();

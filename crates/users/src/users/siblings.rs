@@ -17,6 +17,8 @@ const MAX_SIBLINGS: usize = 8;
 const MAX_URL: usize = 255;
 /// Tokens that nobody has made cause one read in this time at most.
 const STRANGERS_PAUSE: Duration = Duration::from_secs(1);
+/// The same for the node's own work.
+const FRESHENING_PAUSE: Duration = Duration::from_millis(500);
 /// How soon open connections end once the node's trust has.
 const LAPSE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -104,7 +106,17 @@ impl Users {
         self.await_read_since(uptime(), Duration::ZERO).await
     }
 
-    /// The same for one who has shown no token.
+    /// Whether it has all that any had had stored this long ago. If not, it asks for a read.
+    pub fn freshen(&self, age: Duration) -> bool {
+        let unread = uptime().saturating_sub(*self.read_at.borrow());
+        let is_fresh = unread <= age || !self.progress().has_siblings;
+        if !is_fresh && unread >= FRESHENING_PAUSE {
+            self.wish_for_news();
+        }
+        is_fresh
+    }
+
+    /// The same as [`await_news`](Self::await_news), for one who has shown no token.
     pub async fn await_news_for_a_stranger(&self) -> Result<(), Refusal> {
         self.await_read_since(uptime(), STRANGERS_PAUSE).await
     }

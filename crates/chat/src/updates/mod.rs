@@ -1,6 +1,8 @@
 //! All that is new in an account's rooms after a cursor.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+mod resuming;
+
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -19,6 +21,7 @@ use crate::lines::{Aside, Unfinished};
 use crate::model::Model;
 use crate::unread::Counts;
 use crate::view::{MAX_BYTES, View, size};
+use resuming::Resuming;
 
 /// One answer looks at so many numbers.
 const MAX_POSTS: usize = 500;
@@ -28,14 +31,6 @@ pub type Updates = answer::Updates<Vec<Encoded>, Vec<Encoded>>;
 /// The edits and reactions that an answer has told of. Each is told as it now stands, so once will do.
 type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
 
-/// How often the timeline's number is noted, and how many of those are kept.
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_SAMPLES: usize = 8640;
-/// A node that was away got old messages late. One who resumes is spared those that are dated so much earlier.
-const SLOWEST_CLOCK: Duration = Duration::from_secs(900);
-/// So many of an account's clients can be resuming page by page.
-const MAX_RESUMING: usize = 32;
-
 #[derive(Clone, Copy)]
 pub enum Start {
     After(Number),
@@ -43,35 +38,26 @@ pub enum Start {
     Resume(Stamp),
 }
 
-#[derive(Default)]
 pub struct News {
     pub encodings: Encodings,
-    samples: VecDeque<(Stamp, Number)>,
-    /// The cursors that have been given to clients that resume, each with its token's hash and its time.
-    resuming: HashMap<AccountId, VecDeque<(Number, users::Id, Stamp)>>,
+    resuming: Resuming,
     /// The numbers up to which accounts' answers may repeat what a lost file had told.
     repeats: HashMap<AccountId, Number>,
 }
 
 impl News {
-    pub fn note_time(&mut self, now: Stamp, number: Number) {
-        if self.samples.back().is_none_or(|it| now - it.0 >= SAMPLE_INTERVAL) {
-            self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLES));
-            self.samples.push_back((now, number));
-        }
+    pub fn new(model: &Model) -> Self {
+        let resuming = Resuming::new(&model.messages.timeline);
+        Self { encodings: Encodings::default(), resuming, repeats: HashMap::new() }
     }
 
-    /// A cursor before all that the node has learnt of the account's rooms since that time, in this run or an earlier one.
-    fn cursor_at(&self, view: View, time: Stamp) -> Result<Number> {
-        let sample = self.samples.iter().rfind(|it| it.0 <= time);
-        let mut cursor = sample.map_or(view.timeline.first, |it| it.1);
-        for room in view.open_rooms() {
-            cursor = view
-                .timeline
-                .first_number_since(room, time)?
-                .map_or(cursor, |it| cursor.min(it - 1));
+    pub fn tick(&mut self, model: &mut Model) -> Result<()> {
+        let now = model.clock().wall();
+        self.encodings.clear();
+        if model.host.users().are_trusted() {
+            self.resuming.note_presence(now);
         }
-        Ok(cursor)
+        model.messages.timeline.note_time(now)
     }
 
     pub fn updates(
@@ -91,20 +77,14 @@ impl News {
         }
         let last = view.timeline.number();
         let is_resume = matches!(start, Some(Start::Resume(_)));
-        let (mut after, resumes) = match start.unwrap_or(Start::After(last)) {
+        let (mut after, spared) = match start.unwrap_or(Start::After(last)) {
             Start::Resume(time) => {
                 // The sibling's clock may be ahead.
                 let time = view.resume().map_or(time, |own| time.min(Stamp(own)));
-                (self.cursor_at(view, time)?, Some(time))
+                self.resuming.note_presence(view.clock().wall());
+                self.resuming.begin(view.timeline, time)?
             }
-            Start::After(after) => {
-                let take = |all: &mut VecDeque<(Number, users::Id, Stamp)>| {
-                    all.remove(
-                        all.iter().position(|it| (it.0, it.1) == (after, asker.user.token_hash))?,
-                    )
-                };
-                (after, self.resuming.get_mut(&asker.account).and_then(take).map(|it| it.2))
-            }
+            Start::After(after) => (after, self.resuming.take_page(asker, after)),
         };
         let rebuilt = is_resume || after != Number::ZERO && !view.timeline.has_given(after)?;
         if rebuilt || after == Number::ZERO {
@@ -156,9 +136,12 @@ impl News {
                 updates.left_out.extend(is_unread.then(|| (room, view.channel_of(&kept))));
                 continue;
             }
-            if kept.is_shown
-                && resumes.is_some_and(|it| kept.message.published < it - SLOWEST_CLOCK)
-            {
+            if let Some(date) = spared.filter(|it| is_spared(view, &kept, *it)) {
+                bytes += tell_of_edit(view, &kept, date, &mut told, &mut updates)?;
+                if bytes >= MAX_BYTES {
+                    updates.cursor = number;
+                    break;
+                }
                 continue;
             }
             let arrival =
@@ -183,10 +166,8 @@ impl News {
             view.messages.is_overdue(*room) && view.open_rooms().any(|it| it == *room)
         };
         updates.more = updates.cursor < last || view.timeline.unreviewed.iter().any(is_overdue);
-        if let Some(time) = resumes.filter(|_| updates.more) {
-            let resuming = self.resuming.entry(asker.account).or_default();
-            resuming.truncate(MAX_RESUMING);
-            resuming.push_front((updates.cursor, asker.user.token_hash, time));
+        if let Some(date) = spared.filter(|_| updates.more) {
+            self.resuming.note_page(asker, updates.cursor, date);
         }
         let is_live = |room| view.driver.is_following(room) && view.uplink.hold_up(room).is_none();
         let is_closed = |room| view.driver.room(asker.account, room).is_err();
@@ -196,6 +177,8 @@ impl News {
             self.repeats.insert(asker.account, last);
         }
         updates.rebuilt |= Some(&after) < self.repeats.get(&asker.account);
+        // Lines have no positions to lose.
+        updates.rebuilt |= login.is_none() && view.timeline.has_returned(asker.account, after);
         for room in rooms {
             updates.unread.push(counts.by_channel(view, room)?);
         }
@@ -258,6 +241,32 @@ fn precedes(view: View, kept: &Kept, login: &Login) -> bool {
         return false;
     };
     kept.is_shown && !is_request && kept.message.published < start
+}
+
+/// Whether a client that resumes has the post, by its `date`. One that is shown again is news, however old.
+fn is_spared(view: View, kept: &Kept, date: Stamp) -> bool {
+    kept.is_shown && kept.message.published < date && !view.timeline.is_reviewed(kept)
+}
+
+/// Adds a message that its client is spared, if that has been edited since the `date`. Returns the size of that.
+fn tell_of_edit(
+    view: View,
+    kept: &Kept,
+    date: Stamp,
+    told: &mut Told,
+    updates: &mut Updates,
+) -> Result<usize> {
+    let post = &kept.message.post;
+    if !kept.is_placed() || !is_news(view, kept) {
+        return Ok(0);
+    }
+    let edit = view.timeline.standing(kept.room, post.id, post.author, None)?;
+    if edit.is_none_or(|it| it.message.published < date)
+        || !told.insert((post.id, post.author, None))
+    {
+        return Ok(0);
+    }
+    Ok(push(&mut updates.edited, view.message(kept)?))
 }
 
 /// Adds what the post means for the account, and returns the size of that.

@@ -1,10 +1,12 @@
 //! What siblings tell each other besides the users' log: read marks, declined invitations, and which notifications
 //! have gone out.
 //!
-//! These *notes* are sealed in one topic. Losing one costs a repeated notification or an older mark, so nothing
-//! waits for a publish, and there is no stream: a node reads now and then, and before it notifies.
+//! These *notes* are sealed in one topic. Nothing waits for a publish, and there is no stream: a node reads now and
+//! then, and before it notifies. A crash can lose the word of a notification, which is then repeated, but no mark.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+mod marks;
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 use base::{Instant, Key, MAX_PAYLOAD, Message, Stamp, Topic, codec};
 use chat_store::Database;
+use chat_store::timeline::Timeline;
 use client::Id;
 use client::notifications::SubscriptionId;
 use mesh::{Command, Cursor, Reply, Start};
@@ -19,8 +22,12 @@ use rooms::{AccountId, ChannelId, Mark, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 use users::Siblings;
 
+use crate::channel_marks::ChannelMarks;
 use crate::host::{Driver, Host, Letter};
 use crate::tables::Table;
+use marks::{Place, Unfollowed, Untold};
+
+pub use marks::Heard;
 
 /// The numbers of its calls. Tickets stay far below them.
 const READ: u64 = mesh::Call::INNER - 2;
@@ -40,8 +47,38 @@ enum Note {
     /// With the id of the message or the invitation.
     Sent(SubscriptionId, Id<16>),
     Mark(AccountId, RoomId, Mark),
+    /// For release 0.5.0, which does not find that in the account's backup.
     Declined(AccountId, RecordId),
     ChannelMark(AccountId, RoomId, ChannelId, Mark),
+    /// The node is sending notifications that have waited for their turn, and may have more.
+    Behind,
+}
+
+impl Note {
+    /// That of the mark which is now in this place, if there is one.
+    fn of_mark(
+        driver: &Driver,
+        timeline: &mut Timeline,
+        channels: &ChannelMarks,
+        (id, room, channel): Place,
+    ) -> Result<Option<Self>> {
+        let Some(account) = driver.account(id).filter(|it| it.rooms.contains_key(&room)) else {
+            return Ok(None);
+        };
+        let Some(channel) = channel else {
+            return Ok(account.marks.get(&room).map(|it| Self::Mark(id, room, it.clone())));
+        };
+        let mark = timeline.mark(room, channels.get(account, room, channel), id)?;
+        Ok(Some(Self::ChannelMark(id, room, channel, mark)))
+    }
+
+    fn place(&self) -> Option<Place> {
+        match *self {
+            Self::Mark(account, room, _) => Some((account, room, None)),
+            Self::ChannelMark(account, room, channel, _) => Some((account, room, Some(channel))),
+            _ => None,
+        }
+    }
 }
 
 pub struct Notes {
@@ -50,8 +87,7 @@ pub struct Notes {
 
     /// What is to be published, and what is on its way.
     outbox: VecDeque<Note>,
-    marked: BTreeSet<(AccountId, RoomId)>,
-    channel_marks: BTreeMap<(AccountId, RoomId, ChannelId), Mark>,
+    untold: Untold,
     publishing: Option<Vec<Note>>,
     next_publish: Instant,
 
@@ -62,24 +98,23 @@ pub struct Notes {
     next_read: Instant,
     taken: Stamp,
 
-    /// Siblings' marks, until their rooms have been read here.
-    pub marks: BTreeMap<(AccountId, RoomId, Option<ChannelId>), Mark>,
+    pub marks: Unfollowed,
     sent: HashSet<(SubscriptionId, Id<16>)>,
     sent_in_order: VecDeque<(Stamp, SubscriptionId, Id<16>)>,
-    /// When a sibling last served each.
-    served: BTreeMap<SubscriptionId, Stamp>,
+    /// When a sibling last served each, and when one last said that it was behind.
+    served: BTreeMap<SubscriptionId, Instant>,
+    behind: Option<Instant>,
 }
 
 impl Notes {
     pub fn open(host: Rc<dyn Host>, timeline: &Database, driver: &mut Driver) -> Result<Self> {
-        let siblings = host.users().siblings();
+        let siblings = host.siblings();
         driver.set_siblings(&siblings.others);
         Ok(Self {
             host,
             siblings,
             outbox: VecDeque::new(),
-            marked: BTreeSet::new(),
-            channel_marks: BTreeMap::new(),
+            untold: Untold::load(timeline)?,
             publishing: None,
             next_publish: Instant::default(),
             cursor: None,
@@ -87,10 +122,11 @@ impl Notes {
             read_at: None,
             next_read: Instant::default(),
             taken: TAKEN.load(timeline)?.remove(&()).unwrap_or_default(),
-            marks: BTreeMap::new(),
+            marks: Unfollowed::default(),
             sent: HashSet::new(),
             sent_in_order: VecDeque::new(),
             served: BTreeMap::new(),
+            behind: None,
         })
     }
 
@@ -98,45 +134,35 @@ impl Notes {
         !self.siblings.present.is_empty()
     }
 
-    /// One that is new gets all marks of these `accounts`.
-    pub fn follow_siblings(
-        &mut self,
-        driver: &mut Driver,
-        accounts: impl Iterator<Item = AccountId>,
-    ) {
-        let known = std::mem::replace(&mut self.siblings, self.host.users().siblings());
-        if Arc::ptr_eq(&known, &self.siblings) {
-            return;
-        }
-        driver.set_siblings(&self.siblings.others);
-        if self.siblings.present.iter().any(|it| !known.present.contains(it)) {
-            for account in accounts.filter_map(|it| driver.account(it)) {
-                self.marked.extend(account.marks.keys().map(|room| (account.id(), *room)));
-            }
+    pub fn follow_siblings(&mut self, driver: &mut Driver) {
+        let known = std::mem::replace(&mut self.siblings, self.host.siblings());
+        if !Arc::ptr_eq(&known, &self.siblings) {
+            driver.set_siblings(&self.siblings.others);
         }
     }
 
-    /// It `is_pressing` if a sibling may be about to notify of what has been read.
-    pub fn tell_mark(&mut self, account: AccountId, room: RoomId, is_pressing: bool) {
-        if self.has_siblings() {
-            self.marked.insert((account, room));
-            self.next_publish = if is_pressing { Instant::default() } else { self.next_publish };
-        }
+    /// The mark in that `place` has moved, by a write to the `timeline` that is not committed yet.
+    pub fn tell_mark(&mut self, timeline: &Database, place: Place) -> Result<()> {
+        if self.has_siblings() { self.untold.add(timeline, place) } else { Ok(()) }
     }
 
-    /// It goes with the room's.
-    pub fn tell_channel_mark(
-        &mut self,
-        account: AccountId,
-        room: RoomId,
-        channel: ChannelId,
-        mark: Mark,
-    ) {
-        self.channel_marks.insert((account, room, channel), mark);
+    /// A sibling may be about to notify of what has been read.
+    pub fn hurry(&mut self) {
+        self.next_publish = Instant::default();
     }
 
     pub fn tell_sent(&mut self, subscription: SubscriptionId, id: Id<16>) {
-        self.tell(Note::Sent(subscription, id));
+        if self.has_siblings() {
+            self.note_sent(self.host.clock().wall(), subscription, id);
+            self.tell(Note::Sent(subscription, id));
+        }
+    }
+
+    pub fn tell_behind(&mut self) {
+        if !matches!(self.outbox.front(), Some(Note::Behind)) {
+            self.outbox.push_front(Note::Behind);
+            self.hurry();
+        }
     }
 
     pub fn tell_declined(&mut self, account: AccountId, invitation: RecordId) {
@@ -146,7 +172,7 @@ impl Notes {
     fn tell(&mut self, note: Note) {
         if self.has_siblings() && self.outbox.len() < MAX_SENT {
             self.outbox.push_back(note);
-            self.next_publish = Instant::default();
+            self.hurry();
         }
     }
 
@@ -154,8 +180,16 @@ impl Notes {
         self.sent.contains(&(subscription, id))
     }
 
+    /// Whether a sibling has served the subscription within that time, or has been at work on a long queue.
     pub fn was_served_within(&self, subscription: SubscriptionId, time: Duration) -> bool {
-        self.served.get(&subscription).is_some_and(|at| self.host.clock().wall() - *at < time)
+        let last = self.served.get(&subscription).copied().max(self.behind);
+        last.is_some_and(|at| self.host.clock().since(at) < time)
+    }
+
+    fn note_sent(&mut self, at: Stamp, subscription: SubscriptionId, id: Id<16>) {
+        if self.sent.insert((subscription, id)) {
+            self.sent_in_order.push_back((at, subscription, id));
+        }
     }
 
     /// Whether it has all that was stored by then, but for the `slack`. If not, it starts to read.
@@ -168,8 +202,13 @@ impl Notes {
         has_read
     }
 
-    /// The users' log must be trusted, and the accounts that it names be served.
-    pub fn tick(&mut self, driver: &Driver, timeline: &Database) -> Result<()> {
+    /// The users' log must be trusted, and these `accounts` that it names be served.
+    pub fn tick(
+        &mut self,
+        driver: &Driver,
+        (timeline, channels): (&mut Timeline, &ChannelMarks),
+        accounts: impl Iterator<Item = AccountId>,
+    ) -> Result<()> {
         let now = self.host.clock().now();
         if !self.has_siblings() {
             return Ok(());
@@ -177,8 +216,15 @@ impl Notes {
         if self.reading.is_none() && now.instant >= self.next_read {
             self.read(driver, now.instant);
         }
-        if self.publishing.is_none() && now.instant >= self.next_publish {
-            self.publish(driver);
+        if self.publishing.is_none() {
+            let all = marks::places(driver, channels, accounts);
+            self.untold.tend(&timeline.database, &self.siblings, all)?;
+            if now.instant >= self.next_publish {
+                self.publish(driver, timeline, channels)?;
+            }
+        }
+        if self.host.users().are_trusted() {
+            self.marks.tick(driver);
         }
         let mut excess = self.sent_in_order.len().saturating_sub(MAX_SENT);
         while let Some((_, subscription, id)) =
@@ -187,12 +233,12 @@ impl Notes {
             self.sent.remove(&(subscription, id));
             excess = excess.saturating_sub(1);
         }
-        self.served.retain(|_, at| now.wall - *at < 4 * INTERVAL);
+        self.served.retain(|_, at| now.instant - *at < 4 * INTERVAL);
         let is_taken =
-            self.marks.is_empty() && self.read_at.is_some_and(|at| now.instant - at < INTERVAL);
+            self.marks.0.is_empty() && self.read_at.is_some_and(|at| now.instant - at < INTERVAL);
         if is_taken && now.wall - self.taken > MEMORY / 4 {
             self.taken = now.wall;
-            TAKEN.put(timeline, &(), &self.taken)?;
+            TAKEN.put(&timeline.database, &(), &self.taken)?;
         }
         Ok(())
     }
@@ -212,22 +258,22 @@ impl Notes {
         (self.reading, self.next_read) = (Some(began), began + INTERVAL);
     }
 
-    fn publish(&mut self, driver: &Driver) {
+    fn publish(
+        &mut self,
+        driver: &Driver,
+        timeline: &mut Timeline,
+        channels: &ChannelMarks,
+    ) -> Result<()> {
         let (mut notes, mut bytes) = (Vec::new(), Vec::new());
         while bytes.len() < MAX_PAYLOAD / 2 {
             let note = match self.outbox.pop_front() {
                 Some(note) => note,
-                None if let Some((account, room)) = self.marked.pop_first() => {
-                    let Some(mark) = driver.account(account).and_then(|it| it.marks.get(&room))
-                    else {
+                None if let Some(place) = self.untold.pop() => {
+                    let Some(note) = Note::of_mark(driver, timeline, channels, place)? else {
+                        self.untold.end(place, true);
                         continue;
                     };
-                    Note::Mark(account, room, mark.clone())
-                }
-                None if let Some(((account, room, channel), mark)) =
-                    self.channel_marks.pop_first() =>
-                {
-                    Note::ChannelMark(account, room, channel, mark)
+                    note
                 }
                 None => break,
             };
@@ -235,34 +281,31 @@ impl Notes {
             bytes.extend(codec::encode(&codec::encode(&note)));
             notes.push(note);
         }
-        let (clock, is_last) = (
-            self.host.clock(),
-            self.outbox.is_empty() && self.marked.is_empty() && self.channel_marks.is_empty(),
-        );
+        let (clock, is_last) =
+            (self.host.clock(), self.outbox.is_empty() && self.untold.is_empty());
         self.next_publish = clock.instant() + if is_last { INTERVAL } else { Duration::ZERO };
         if notes.is_empty() {
-            return;
+            return Ok(());
         }
         let (key, sent_at) = (self.host.users().key(), self.host.stamp(clock.wall()));
         let (topic, payload) = (&self.topic(driver, &key), &key.seal_note(bytes));
         let record = self.host.seal(Letter { topic, sender: "", sent_at, payload });
         self.host.submit(PUBLISH, Command::Publish(record.expect("it is short enough")));
         self.publishing = Some(notes);
+        Ok(())
     }
 
     /// Gives back a reply that is not its own.
     pub fn on_reply(&mut self, driver: &mut Driver, number: u64, reply: Reply) -> Option<Reply> {
         match (number, reply) {
             (PUBLISH, Reply::Published(result)) => {
-                for note in self.publishing.take().into_iter().flatten().filter(|_| result.is_err())
-                {
-                    match note {
-                        Note::Mark(account, room, _) => _ = self.marked.insert((account, room)),
-                        Note::ChannelMark(account, room, channel, mark) => {
-                            self.channel_marks.entry((account, room, channel)).or_insert(mark);
-                        }
-                        note => self.outbox.push_back(note),
+                for note in self.publishing.take().into_iter().flatten() {
+                    match note.place() {
+                        Some(place) => self.untold.end(place, result.is_ok()),
+                        None => self.outbox.extend(result.is_err().then_some(note)),
                     }
+                }
+                if result.is_err() {
                     self.next_publish = self.host.clock().instant() + PAUSE;
                 }
             }
@@ -289,22 +332,22 @@ impl Notes {
         };
         let bytes = (counts && message.verified).then(|| key.open_note(&message.payload)).flatten();
         let mut rest = bytes.as_deref().unwrap_or_default();
+        // Its clock may be off, but it was stored after the last read.
+        let now = self.host.clock().now();
+        let stored = (now.instant - (now.wall - sent_at)).max(self.read_at.unwrap_or_default());
         while let Ok((note, more)) = codec::decode_prefix::<&[u8]>(rest) {
             rest = more;
             match codec::decode_prefix(note).map(|it| it.0) {
-                Ok(Note::Sent(subscription, id)) if self.host.clock().wall() - sent_at < MEMORY => {
-                    self.served.extend(
-                        (!is_own).then_some((subscription, sent_at.min(self.host.clock().wall()))),
-                    );
-                    if self.sent.insert((subscription, id)) {
-                        self.sent_in_order.push_back((sent_at, subscription, id));
-                    }
+                Ok(Note::Sent(subscription, id)) if now.wall - sent_at < MEMORY => {
+                    self.served.extend((!is_own).then_some((subscription, stored)));
+                    self.note_sent(sent_at, subscription, id);
                 }
+                Ok(Note::Behind) if !is_own => self.behind = self.behind.max(Some(stored)),
                 Ok(Note::Mark(account, room, mark)) => {
-                    _ = self.marks.insert((account, room, None), mark)
+                    self.marks.add((account, room, None), origin, mark)
                 }
                 Ok(Note::ChannelMark(account, room, channel, mark)) => {
-                    self.marks.insert((account, room, Some(channel)), mark);
+                    self.marks.add((account, room, Some(channel)), origin, mark)
                 }
                 Ok(Note::Declined(account, invitation)) => _ = driver.decline(account, invitation),
                 _ => {}
