@@ -17,6 +17,8 @@ from .types import RoomMessage, Updates
 
 # A node holds a poll for up to so many seconds.
 LONGEST_WAIT = 8
+# A sibling that was away repeats messages from up to so many microseconds before a `resume`.
+BACKLOG = 16 * 60 * 10**6
 
 
 def follow(route: Route, http: Http, first: Updates) -> Iterator[Updates]:
@@ -35,7 +37,7 @@ def _earlier(route: Route, http: Http, first: Updates) -> list[RoomMessage]:
 
     try:
         resume = first.resume or route.watch(http, partial(http.request, Updates, "chat/updates", b"{}")).resume
-        recent = list(messages({"resume": resume} if resume else {}))
+        recent = list(messages({"resume": resume - BACKLOG} if resume else {}))
         # This comes last, so that it has all of those that are news.
         news = {it.id for it in chain(first.messages, messages({"after": first.cursor}))}
     except TemporaryError:

@@ -128,10 +128,11 @@ impl Timeline {
         time: Stamp,
         most: usize,
     ) -> Result<Vec<(Stamp, RecordId)>> {
-        let sql = format!("SELECT published, id {IN_SPAN} ORDER BY published DESC LIMIT ?");
-        let values = (self.room(room).key, integer(time.0 + 1), i64::MAX, i64::MAX, most as i64);
+        let sql = "SELECT published, id FROM posts INDEXED BY by_publish WHERE room = ? AND published > ?
+            AND target IS NULL AND (position IS NOT NULL OR shown = 0) ORDER BY published DESC LIMIT ?";
+        let values = (self.room(room).key, integer(time.0), most as i64);
         self.rows(room)
-            .all(&sql, values, |row| Ok((Stamp(number(row, 0)?), RecordId(MessageId(row.get(1)?)))))
+            .all(sql, values, |row| Ok((Stamp(number(row, 0)?), RecordId(MessageId(row.get(1)?)))))
     }
 
     /// Short tags of the latest messages that the digests are of, but for retries, the latest first.

@@ -112,7 +112,7 @@ impl Notifier {
             let room = model.messages.timeline.room(*id);
             let end = if room.has_history { room.end } else { Position::at(model.clock().wall()) };
             let entered = shared.map_or(end, |it| Position::at(it.max(account.entered_at(*id))));
-            (*id, subscriber.floors.get(id).copied().unwrap_or(end.min(entered)))
+            (*id, subscriber.floors.get(id).copied().unwrap_or(end.min(entered.max(room.dropped))))
         };
         subscriber.floors = account.rooms.keys().map(floor).collect();
         model.messages.timeline.must_sync = true;
