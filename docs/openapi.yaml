@@ -1674,6 +1674,14 @@ paths:
       summary: End all of a user's tokens, and make a link by which she gets another. Admin only.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                unstored: { type: boolean, description: "On a node without siblings, answer before the network has it." }
       responses:
         "200":
           description: The code, for `sign_up`. It works once.

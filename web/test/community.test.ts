@@ -6,7 +6,7 @@ import { sendFile } from "ledgerpost-web";
 import type { BrowserContextOptions, Page } from "playwright-core";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { composer, joined, linkFor } from "./chat-page.ts";
-import { eventually } from "./cluster.ts";
+import { eventually, numbered } from "./cluster.ts";
 import {
   choose,
   closed,
@@ -322,4 +322,18 @@ test("a change of the entry says first whom it approves, or what it shows", asyn
       assert(said?.includes(effect), said ?? "");
     });
   }
+});
+
+test("“Stop a spam wave” names the flooder whom it has not stopped", async (t) => {
+  const { ada, bob, room } = await community(t);
+  // An earlier spell of approval has made Bob an old member.
+  for (const entry of ["approval", "open"] as const) await ada.api.call("set_rules", { room, entry });
+  const late = await connect(t, await cluster.addUser(store, { name: "newcomer" }));
+  await late.call("join", await ada.api.call("link", { room }));
+  await late.call("send", { room, text: "hello" });
+  for (const text of numbered(20)) await bob.api.call("send", { room, text });
+  await shows(ada.page, ["hello", ...numbered(20)]);
+  await ada.page.getByRole("button", { name: "Moderate" }).click();
+  await press(ada.page, "Stop a spam wave");
+  await ada.page.getByRole("dialog", { name: "Done, but" }).getByText(/Bob/).waitFor();
 });

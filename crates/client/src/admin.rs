@@ -269,7 +269,16 @@ impl Endpoint {
 
     /// Ends all of a user's tokens. She keeps her account.
     pub async fn reset_user(&self, name: &str) -> Result<Reset, Error> {
-        let body = self.call(Method::POST, &(user_path(name) + "/reset"), Vec::new()).await?;
+        self.post_reset(name, Vec::new()).await
+    }
+
+    /// The same without waiting for the network, on a node without siblings. The link works once that is back.
+    pub async fn reset_user_unstored(&self, name: &str) -> Result<Reset, Error> {
+        self.post_reset(name, br#"{"unstored":true}"#.into()).await
+    }
+
+    async fn post_reset(&self, name: &str, fields: Vec<u8>) -> Result<Reset, Error> {
+        let body = self.call(Method::POST, &(user_path(name) + "/reset"), fields).await?;
         serde_json::from_slice(&body).map_err(Error::protocol)
     }
 

@@ -74,7 +74,7 @@ export interface CommunityCalls {
   time_out: [In<{ who: string; duration: string }>, None];
   ban: [In<{ who: string[] }>, None];
   report: [In<{ message: string }>, None];
-  reports: [In, { reports: Report[] }];
+  reports: [In<{ before?: number }>, { reports: Report[]; older?: number }];
   dismiss: [In<{ message: string }>, None];
   add_hook: [In<{ name: string; channel?: string }>, { path: string }];
 }

@@ -157,7 +157,7 @@ export function showReports(account: Account, { id: room }: Room): void {
   const row = ({ message, by }: Report) => {
     const target = { room, message: message.id };
     const act = (label: string, action: () => Promise<unknown>) =>
-      dialog.button(label, () => action().then(load));
+      dialog.button(label, () => action().then(() => load()));
     const open = () => {
       dialog.close();
       account.open(room, { channel: message.channel, message: message.id });
@@ -191,10 +191,13 @@ export function showReports(account: Account, { id: room }: Room): void {
     account.watch(message, dialog.closed, () => article.remove());
     return article;
   };
-  const load = async () => {
-    const { reports } = await call("reports", { room });
+  const load = async (before?: number) => {
+    const { reports, older } = await call("reports", { room, before });
     noteNames(reports.map(({ message }) => message));
-    dialog.show(reports.length > 0 ? h("div", "results", reports.map(row)) : "No report is open.");
+    dialog.show(
+      reports.length > 0 ? h("div", "results", reports.map(row)) : "No report is open.",
+      older !== undefined && dialog.button("Older reports", () => load(older)),
+    );
   };
-  void dialog.run(load);
+  void dialog.run(() => load());
 }

@@ -117,12 +117,20 @@ pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn reset_user(admin: Admin, uri: Uri) -> Result<Json<client::Reset>> {
+pub async fn reset_user(admin: Admin, uri: Uri, body: Body) -> Result<Json<client::Reset>> {
+    #[derive(Default, serde::Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Fields {
+        unstored: bool,
+    }
     let name = extract::path_name(&uri)?;
+    let Fields { unstored } = optional_json(body).await?;
     admin.service()?.users.await_trust().await?;
     admin.service()?.users.await_news().await?;
     let mut reset = on_disk(admin.clone(), move |users| users.reset(&name)).await?;
-    admin.service()?.users.await_stored().await?;
+    if !unstored || admin.service()?.users.progress().has_siblings {
+        admin.service()?.users.await_stored().await?;
+    }
     admin.chat()?.name_accounts(Vec::from_iter(&mut reset.account)).await;
     Ok(Json(reset))
 }
@@ -143,11 +151,15 @@ pub async fn confirm_users(admin: Admin, body: Body) -> Result<StatusCode> {
     struct Fields {
         alone: bool,
     }
-    let body = extract::body(body, 1 << 10).await?;
-    let fields = (!body.is_empty()).then(|| serde_json::from_slice(&body));
-    let Fields { alone } = fields.transpose().map_err(invalid)?.unwrap_or_default();
+    let Fields { alone } = optional_json(body).await?;
     admin.service()?.confirm_users(alone).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn optional_json<T: Default + serde::de::DeserializeOwned>(body: Body) -> Result<T> {
+    let body = extract::body(body, 1 << 10).await?;
+    let fields = (!body.is_empty()).then(|| serde_json::from_slice(&body));
+    Ok(fields.transpose().map_err(invalid)?.unwrap_or_default())
 }
 
 /// Runs `work` where waiting for the disk holds up no connection.

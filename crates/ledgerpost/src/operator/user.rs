@@ -95,7 +95,14 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             }
         }
         Action::Reset { name } => {
-            let reset = endpoint.reset_user(&name).await?;
+            let reset = match endpoint.reset_user(&name).await {
+                Err(client::Error::Refused(it)) if it.message == client::REVOCATIONS_OWED => {
+                    let reset = endpoint.reset_user_unstored(&name).await?;
+                    eprintln!("warning: {}, and the link works once it has", it.message);
+                    reset
+                }
+                result => result?,
+            };
             if format.json {
                 return print::json(&reset);
             }
