@@ -327,7 +327,8 @@ test("a change of the entry says first whom it approves, or what it shows", asyn
 test("“Stop a spam wave” names the flooder whom it has not stopped", async (t) => {
   const { ada, bob, room } = await community(t);
   // An earlier spell of approval has made Bob an old member.
-  for (const entry of ["approval", "open"] as const) await ada.api.call("set_rules", { room, entry });
+  for (const entry of ["approval", "open"] as const)
+    await ada.api.call("set_rules", { room, entry });
   const late = await connect(t, await cluster.addUser(store, { name: "newcomer" }));
   await late.call("join", await ada.api.call("link", { room }));
   await late.call("send", { room, text: "hello" });
