@@ -21,7 +21,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from ..drivers.disks import SYNCS, WRITES, Disk
 from ..drivers.failover import Shell, make_siblings
@@ -148,4 +148,11 @@ with Network() as net, ExitStack() as stack:
     for name in "room tail", "Python's follow":
         given = sum("early" in it for it in heard[name])
         stuck += [f"{name}, which repeats"] * (given > bob.all_texts(room).count("early"))
+    if FAILURE == "dead":
+        # The second's refusal is final too.
+        assume(second.cli("user", "revoke", "ada").returncode == 0, "the revocation failed")
+        stuck += ["a revoked command"] * ("unauthorized" not in shells[0].run("room", "me").stderr)
+        with suppress(lp.Unauthorized):
+            lp.Rooms(url, ada.token, siblings=[second.api]).me()
+            stuck += ["revoked Python"]
     finish(not stuck, f"{len(stuck)} or more clients have not moved: {', '.join(stuck)}")
