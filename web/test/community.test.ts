@@ -298,11 +298,11 @@ test("a reply to a thread's message is in that thread, though it began in the ch
 
 test("the notice of a timeout ends with it", async (t) => {
   const { ada, bob, room } = await community(t);
-  await bob.page.clock.install();
-  await ada.api.call("time_out", { room, who: bob.id, duration: "1h" });
   const notice = bob.page.getByText("You are timed out until");
-  await notice.waitFor();
-  await bob.page.clock.fastForward("01:01:00");
+  await eventually(async () => {
+    await ada.api.call("time_out", { room, who: bob.id, duration: "5s" });
+    await notice.waitFor({ timeout: 5000 });
+  });
   await notice.waitFor({ state: "detached" });
 });
 

@@ -149,7 +149,10 @@ with Network() as net, ExitStack() as stack:
         given = sum("early" in it for it in heard[name])
         stuck += [f"{name}, which repeats"] * (given > bob.all_texts(room).count("early"))
     if FAILURE == "dead":
-        # The second's refusal is final too.
+        # The second's refusal is final too. The listeners would only add their complaints to the output.
+        client.close()
+        rooms.close()
+        web.terminate()
         assume(second.cli("user", "revoke", "ada").returncode == 0, "the revocation failed")
         stuck += ["a revoked command"] * ("unauthorized" not in shells[0].run("room", "me").stderr)
         with suppress(lp.Unauthorized):
