@@ -6,4 +6,6 @@
 
 **Fix.** A tail is not lines if none was ever synced, it is whole pages, and it does not begin with a line. The scrub has not been noted by then, so it runs again and cuts the file.
 
+**Tests.** The case, and `old_pages_that_a_crash_has_left…`.
+
 **Cost.** A damaged first line of 0.4.0 that was never synced passes unseen, if the tail happens to be whole pages.

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use base::{Key, Message, Now, Stamp, Topic, TopicId};
 use client::{Code, Refusal};
 use foldhash::HashMap;
-use mesh::{Command, MAX_PAGE, MAX_PAGE_BYTES, Reply, Start};
+use mesh::{Command, MAX_PAGE, Reply, Start};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -25,7 +25,7 @@ const MAX_ALIKE: usize = 64;
 /// The topics that are read at once, and in all. Further ones are not searched, so no user can stop others' keys.
 const MAX_SEARCHES: (usize, usize) = (64, 1 << 16);
 /// The most bytes that are read of one topic, and of all. They count in the operator's allowance, and in no quota.
-const MAX_BYTES: (usize, usize) = (4 << 20, 16 << 20);
+const MAX_BYTES: (usize, usize) = (1 << 20, 4 << 20);
 /// What is read of a topic once all that is spent.
 const LEAST_BYTES: usize = 16 << 10;
 /// About what a message weighs beside its payload.
@@ -122,7 +122,7 @@ impl Service {
             let is_spent = all.load(Relaxed) >= MAX_BYTES.1;
             let topic = topic.clone();
             let (limit, max_bytes) =
-                (MAX_PAGE, if is_spent { LEAST_BYTES } else { MAX_PAGE_BYTES / 4 });
+                (MAX_PAGE, if is_spent { LEAST_BYTES } else { MAX_BYTES.0 / 4 });
             let read = Command::History { topic, start, limit, max_bytes, partial: true };
             let Reply::Page(page) = self.call(read).await? else { return Err(searching()) };
             let page = page.map_err(refused)?;

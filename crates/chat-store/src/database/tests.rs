@@ -261,3 +261,15 @@ fn a_scrub_leaves_no_byte_of_a_deleted_row_in_the_file_or_beside_it() {
     database.commit().unwrap();
     assert!(!open(&path).is_scrubbed().unwrap());
 }
+
+#[test]
+fn old_pages_that_a_crash_has_left_at_the_end_are_no_damage_and_a_scrub_cuts_them() {
+    let (_folder, path) = folder();
+    commit(&open(&path), 0..400);
+    let pages = fs::read(&path).unwrap();
+    let tail = b"an old\nrow, key\n".repeat(pages.len() / 16);
+    fs::write(&path, [pages, tail].concat()).unwrap();
+    assert_eq!(rows(&path).unwrap(), 400);
+    open(&path).scrub().unwrap();
+    assert!(!fs::read(&path).unwrap().windows(8).any(|it| it == b"row, key"));
+}
