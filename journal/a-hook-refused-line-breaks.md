@@ -6,7 +6,7 @@
 
 **Cause.** The body had to be strict JSON.
 
-**Fix.** Control characters inside a string are escaped before the body is parsed.
+**Fix.** Control characters inside a string are escaped before the body is parsed. Another tester found two more of the kind: a byte-order mark is now skipped, and half of an emoji's escapes becomes U+FFFD.
 
 **Tests.** `hook_refuses_line_breaks`, `a_string_may_hold_raw_line_breaks`.
 

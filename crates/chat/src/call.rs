@@ -532,7 +532,7 @@ pub fn send_key(
     if failovers > most || (failovers > 0 && key.is_none()) {
         return Err(client::invalid(format!("failovers needs a key, and is at most {most}")));
     }
-    Ok(key.map(|it| rooms::SendKey { bytes: it.into(), failovers }))
+    Ok(key.map(|it| rooms::SendKey { failovers, ..it.as_str().into() }))
 }
 
 impl Call {

@@ -3,13 +3,12 @@
 //! After half of the retention an author's node signs one anew. If that has not
 //! happened after two thirds, any member's node [carries](Request::Carry) the one that it has.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
-use base::Instant;
-use chat_store::timeline::{Kept, Outlived, Timeline};
-use rooms::record::Content;
+use base::{Instant, NodeId, Stamp};
+use chat_store::timeline::{Outlived, Timeline};
 use rooms::{AccountId, Action, Message, RecordId, Request, RoomId};
 
 use crate::model::Model;
@@ -28,6 +27,8 @@ pub struct Edits {
     watched: BTreeMap<RoomId, Instant>,
     /// By the numbers of their requests.
     renewals: HashMap<u64, RoomId>,
+    /// Of the rooms that have revoked nodes: those, and when this run first found them all to be so.
+    revoked: BTreeMap<RoomId, (BTreeSet<NodeId>, Stamp)>,
 }
 
 impl Edits {
@@ -64,7 +65,8 @@ impl Edits {
         let records = model.driver.room(payer, room).expect("it is a member");
         let (retention, wall) = (records.retention(model.driver.network()), model.clock().wall());
         let (due, overdue) = (wall - retention / 2, wall - retention * 2 / 3);
-        let outlived = model.messages.timeline.outlived(room, due)?;
+        let doubted = self.doubt(room, records.revoked_nodes().collect(), wall);
+        let outlived = model.messages.timeline.outlived(room, due, doubted)?;
         if !outlived.is_empty() {
             self.watched
                 .insert(room, model.clock().instant() + LONGEST_PAUSE.min(retention / CHECKS));
@@ -74,6 +76,7 @@ impl Edits {
         }
         let (mut left, mut carried, mut bytes) = (MAX_RENEWALS, Vec::<Message>::new(), 0);
         for Outlived { row, published, message_published } in outlived {
+            let published = if published < doubted { Stamp(0) } else { published };
             // The clock has caught up with the message, so one more edit outlasts that. Whoever repeats a
             // message must not set the pace at which others pay.
             let can_end = (published..wall).contains(&message_published);
@@ -90,7 +93,7 @@ impl Edits {
             if left > 0
                 && (published < due || is_edit)
                 && members.contains(&author)
-                && let Some(content) = renewal(&kept)
+                && let Some(content) = kept.message.post.body.content.renewal()
             {
                 left -= 1;
                 self.start_renewal(
@@ -105,6 +108,18 @@ impl Edits {
             self.start_renewal(model, room, payer, Request::Carry(room, carried));
         }
         Ok(())
+    }
+
+    /// Newcomers drop what a revoked node has carried, and nothing says who carried a copy. So none from before the
+    /// time that this returns is relied on.
+    fn doubt(&mut self, room: RoomId, revoked: BTreeSet<NodeId>, now: Stamp) -> Stamp {
+        let known = self.revoked.remove(&room).filter(|it| revoked.is_subset(&it.0));
+        if revoked.is_empty() {
+            return Stamp(0);
+        }
+        let since = known.map_or(now, |it| it.1.min(now));
+        self.revoked.insert(room, (revoked, since));
+        since
     }
 
     fn start_renewal(
@@ -122,15 +137,7 @@ impl Edits {
 pub fn outlived_edit(timeline: &Timeline, room: RoomId, id: RecordId) -> Result<Option<Action>> {
     let Some(kept) = timeline.message(room, id)? else { return Ok(None) };
     let edit = timeline.standing(room, id, kept.message.post.author, None)?;
-    Ok(edit.as_ref().and_then(renewal).map(|content| Action::send(content, None)))
-}
-
-/// The same edit or reaction again, below any later one of its author's.
-fn renewal(kept: &Kept) -> Option<Content> {
-    let mut content = kept.message.post.body.content.clone();
-    let (Content::Edit { version, .. } | Content::Reaction { version, .. }) = &mut content else {
-        return None;
-    };
-    *version = version.saturating_add(1);
-    Some(content)
+    Ok(edit
+        .and_then(|it| it.message.post.body.content.renewal())
+        .map(|content| Action::send(content, None)))
 }

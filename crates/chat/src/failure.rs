@@ -1,5 +1,7 @@
 //! Why a call has no answer.
 
+use std::time::Duration;
+
 use client::{Code, Refusal};
 use rooms::{Error, Request, RoomId};
 
@@ -36,7 +38,10 @@ impl From<Error<Refusal>> for Failure {
                 return Refusal::new(Code::Unavailable, format!("{error} ({})", cause.message))
                     .into();
             }
-            SlowMode(_) => return Refusal::new(Code::Throttled, error.to_string()).unsent().into(),
+            SlowMode(seconds) => {
+                let refusal = Refusal::new(Code::Throttled, error.to_string());
+                return refusal.with_retry_after(Duration::from_secs(seconds)).unsent().into();
+            }
             NoChannel => Code::NotFound,
             ChannelClosed | Announcements | Unapproved | TimedOut(_) => Code::Forbidden,
             NoCommunity | ChannelName | ChannelExists | Rule | People | Mentions(_)

@@ -5,7 +5,7 @@
 //! this, still agree on members and messages.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use base::Stamp;
 use serde::{Deserialize, Serialize};
 
 use crate::label::is_channel_name;
-use crate::record::{Act, Change, Ids, Signed};
+use crate::record::{Act, Change, Ids, Role, Signed};
 use crate::roster::{Rank, Roster};
 use crate::{AccountId, ChannelId, RecordId, crypto};
 
@@ -119,6 +119,8 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Community {
     settings: BTreeMap<Subject, Setting>,
+    /// All that channels have or have had, though by a setting that is void now.
+    names: BTreeSet<(String, ChannelId)>,
     /// All that each was given, in the order of their starts. None overlap.
     timeouts: BTreeMap<AccountId, Vec<Range<Stamp>>>,
     /// Those that each moderator has given.
@@ -150,6 +152,7 @@ impl Community {
     /// What a room has before its first setting.
     pub(crate) const NONE: Self = Self {
         settings: BTreeMap::new(),
+        names: BTreeSet::new(),
         timeouts: BTreeMap::new(),
         passes: BTreeMap::new(),
         reports: Vec::new(),
@@ -164,6 +167,11 @@ impl Community {
         let mut settings = Vec::<((u64, Option<Rank>, RecordId), &Setting)>::new();
         for (Signed { id, author, body, .. }, copied) in records {
             let Act::Community(Some(deed)) = &body.act else { continue };
+            if let Deed::Set(Setting { value: Value::Name(channel, name), .. }) = deed
+                && roster.person(*author).was_above(Role::Link)
+            {
+                community.names.insert((name.clone(), *channel));
+            }
             match deed {
                 Deed::Report(message) if !roster.person(*author).is_banned() => {
                     reports.push((copied, Report { id: *id, by: *author, message: *message }));
@@ -227,6 +235,15 @@ impl Community {
         let (announcements, closed) =
             (since(Subject::Announcements(id)), since(Subject::Closed(id)));
         Some(Channel { id, name, announcements, closed })
+    }
+
+    /// Some of the channels that have had this name, and no longer do.
+    pub fn formerly(&self, name: &str) -> impl Iterator<Item = ChannelId> {
+        let all =
+            self.names.range((name.into(), ChannelId(0))..=(name.into(), ChannelId(u32::MAX)));
+        let all =
+            (name == "general").then_some(ChannelId::GENERAL).into_iter().chain(all.map(|it| it.1));
+        all.filter(move |id| self.channel(*id).is_none_or(|it| it.name != name)).take(MAX_CHANNELS)
     }
 
     pub fn entry(&self) -> Entry {

@@ -43,7 +43,7 @@ pub enum Error<E> {
     Overruled,
     #[error("a moderator's removal or purge has voided that message")]
     Void,
-    #[error("make somebody else an owner first")]
+    #[error("make somebody else an owner first; if the others are only invited, remove them")]
     LastOwner,
     #[error("the room shows nothing from this node, which is uninvited or revoked")]
     Uninvited,

@@ -349,6 +349,16 @@ impl Content {
         if let Self::File { file, .. } = self { Some(file) } else { None }
     }
 
+    /// The same edit or reaction again, below any later one of its author's.
+    pub fn renewal(&self) -> Option<Self> {
+        let mut content = self.clone();
+        let (Self::Edit { version, .. } | Self::Reaction { version, .. }) = &mut content else {
+            return None;
+        };
+        *version = version.saturating_add(1);
+        Some(content)
+    }
+
     pub fn amendment(&self) -> Option<Amendment<'_>> {
         match *self {
             Self::Edit { message, version, .. } => {

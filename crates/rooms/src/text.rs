@@ -1,6 +1,6 @@
 //! What is found in a message's text: its words, and whom it mentions. All nodes find the same.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use unicode_ident::is_xid_continue;
@@ -92,6 +92,38 @@ fn uncoloured(text: &str) -> String {
     kept + rest
 }
 
+/// Without what stands between backticks on one line, or between two of Markdown's fences. A mark that nothing
+/// closes opens nothing.
+fn without_code(text: String) -> String {
+    if !text.contains('`') && !text.contains("~~~") {
+        return text;
+    }
+    // Each has its bytes, and what a mark that closes it has too: its sign, its length and, but for a fence, its line.
+    let (mut marks, mut at, mut line) = (Vec::new(), 0, 0);
+    for run in text.as_bytes().chunk_by(|one, other| one == other) {
+        let is_fence = run.len() >= 3;
+        if run[0] == b'`' || run[0] == b'~' && is_fence && (at == 0 || text[..at].ends_with('\n')) {
+            marks.push((at..at + run.len(), (run[0], run.len(), (!is_fence).then_some(line))));
+        }
+        line += usize::from(run[0] == b'\n');
+        at += run.len();
+    }
+    let (mut next, mut ends) = (BTreeMap::new(), vec![None; marks.len()]);
+    for (index, (bytes, kind)) in marks.iter().enumerate().rev() {
+        ends[index] = next.insert(kind, bytes.end);
+    }
+    let (mut kept, mut from) = (String::new(), 0);
+    for ((bytes, _), end) in marks.iter().zip(ends) {
+        if let Some(end) =
+            end.filter(|_| from <= bytes.start && !text[..bytes.start].ends_with('\\'))
+        {
+            kept.extend([&text[from..bytes.start], " "]);
+            from = end;
+        }
+    }
+    kept + &text[from..]
+}
+
 /// Whether an `@` after `text` is part of an email or a web address, and not of a list such as `@bob/@ada`.
 fn begins_address(text: &str) -> bool {
     match text.strip_suffix('/') {
@@ -155,7 +187,7 @@ fn written(text: &str, most: usize) -> Vec<Vec<Mention>> {
         let is_id = digits.len() == SHORT_ID && digits.bytes().all(|it| it.is_ascii_hexdigit());
         is_id.then(|| Mention::ShortId(digits.to_ascii_lowercase()))
     };
-    let text = uncoloured(text);
+    let text = without_code(uncoloured(text));
     let written = text.match_indices(['@', '＠', '|']).filter_map(|(at, sign)| {
         let (before, rest) = (&text[..at], &text[at + sign.len()..]);
         if sign == "|" {
@@ -300,6 +332,22 @@ mod tests {
         );
         assert!(mentions(&Content::Unknown, "@田中さん").contains(&Mention::Name("田中".into())));
         assert_eq!([mention(ADA, "Ada L."), mention(ADA, "🦀")], ["@Ada_L", "@x-1f1f1f1f"]);
+    }
+
+    #[test]
+    fn code_mentions_nobody_and_a_stray_mark_hides_no_mention() {
+        for (text, count) in [
+            ("`@room` and ``a ` @b``", 0),
+            ("```sh\nnpm add @one/a\n\n`@two`\n```\n@ada", 1),
+            ("~~~\n@one\n~~~", 0),
+            ("`a`@ada`b`", 1),
+            ("it`s\n@ada it`s", 1),
+            ("\\`@ada\\`", 1),
+            ("```\n@ada", 1),
+            ("so~~~ @ada ~~~", 1),
+        ] {
+            assert_eq!(count_mentions(text), count, "{text}");
+        }
     }
 
     #[test]

@@ -90,8 +90,16 @@ impl SendKey {
         content: &Content,
         label: &Label,
     ) -> Vec<RecordId> {
-        let both = |salt| [Some((content, label)), None].map(|it| send(account.id(), &salt, it));
-        self.salts(account).into_iter().flat_map(both).collect()
+        let labels = self.labels(label);
+        let said = labels.iter().map(|label| Some((content, label))).chain([None]);
+        let all = |salt| said.clone().map(move |it| send(account.id(), &salt, it));
+        self.salts(account).into_iter().flat_map(all).collect()
+    }
+
+    /// Those that an earlier try may have, if a new one has this `label`.
+    pub(crate) fn labels(&self, label: &Label) -> Vec<Label> {
+        let channels = [&label.channel].into_iter().chain(&self.former_channels);
+        channels.map(|&channel| Label { channel, ..label.clone() }).collect()
     }
 
     fn first_salt(&self, account: &Account) -> u64 {

@@ -5,7 +5,7 @@ use anyhow::Result;
 use base::Stamp;
 use rooms::{Message, RoomId};
 
-use super::{Timeline, integer, number};
+use super::{Kept, Timeline, integer, number};
 
 /// One look finds so many.
 const MAX_OUTLIVED: usize = 1024;
@@ -45,6 +45,24 @@ impl Timeline {
         Ok(found.is_some())
     }
 
+    /// Whether it only says again what its author's last edit or reaction did, as one does that is renewed.
+    pub fn is_renewal(&self, kept: &Kept) -> Result<bool> {
+        let (room, post) = (kept.room, &kept.message.post);
+        let Some(it) = post.body.content.amendment().filter(|_| kept.is_shown) else {
+            return Ok(false);
+        };
+        let sql = "SELECT rowid FROM posts INDEXED BY versions
+            WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND shown = 1 AND version = ?";
+        let (target, version) =
+            (self.lead(room, it.message)?.0.0, integer(it.version.wrapping_sub(1)));
+        let values = (self.room(room).key, target, post.author.0.0, it.emoji, version);
+        let Some(row) = self.rows(room).one(sql, values, |row| Ok(row.get(0)?))? else {
+            return Ok(false);
+        };
+        Ok(self.row(room, row)?.message.post.body.content.renewal().as_ref()
+            == Some(&post.body.content))
+    }
+
     /// False if it surely has none that is [outlived](Self::outlived). To find those reads all its amendments.
     pub fn may_have_outlived(&self, room: RoomId) -> Result<bool> {
         let sql = "SELECT 1 FROM outliving WHERE room = ?";
@@ -52,9 +70,10 @@ impl Timeline {
     }
 
     /// Those that are shown, of shown messages. Edits that were last published before `due` come first, and then the oldest.
-    pub fn outlived(&self, room: RoomId, due: Stamp) -> Result<Vec<Outlived>> {
+    /// A later copy from before the `doubted` time does not count.
+    pub fn outlived(&self, room: RoomId, due: Stamp, doubted: Stamp) -> Result<Vec<Outlived>> {
         let sql = format!(
-            "SELECT it.rowid, max(it.published, ifnull(own.published, 0)) AS last, message.published
+            "SELECT it.rowid, max(it.published, iif(own.published >= ?3, own.published, 0)) AS last, message.published
             FROM posts it INDEXED BY versions
             CROSS JOIN posts message INDEXED BY by_id ON message.room = it.room AND message.id = it.target
             LEFT JOIN copies own ON own.room = it.room AND own.id = it.id
@@ -71,9 +90,13 @@ impl Timeline {
             ORDER BY it.emoji IS NULL AND last < ?2 DESC, last LIMIT {MAX_OUTLIVED}",
             Message::MAX_CARRIED
         );
-        self.rows(room).all(&sql, (self.room(room).key, integer(due.0)), |row| {
-            let [published, message_published] = [number(row, 1)?, number(row, 2)?].map(Stamp);
-            Ok(Outlived { row: row.get(0)?, published, message_published })
-        })
+        self.rows(room).all(
+            &sql,
+            (self.room(room).key, integer(due.0), integer(doubted.0)),
+            |row| {
+                let [published, message_published] = [number(row, 1)?, number(row, 2)?].map(Stamp);
+                Ok(Outlived { row: row.get(0)?, published, message_published })
+            },
+        )
     }
 }

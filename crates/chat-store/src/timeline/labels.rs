@@ -14,6 +14,9 @@ use rusqlite::types::Value;
 use super::reading::place;
 use super::{Database, Direction, Kept, Timeline, integer, unsigned};
 
+/// An author's posts come nearly in order, so slow mode looks at only so many.
+const NEAR: usize = 16;
+
 /// Some of a room's messages.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Part {
@@ -161,9 +164,20 @@ impl Timeline {
         Ok(())
     }
 
+    /// The last message of theirs up to that time, shown or not, among so many that came last.
+    pub fn last_of(&self, room: RoomId, author: AccountId, until: Stamp) -> Result<Option<Kept>> {
+        let sql = format!(
+            "SELECT rowid FROM (SELECT rowid, sent_at FROM posts INDEXED BY by_author
+                WHERE room = ? AND author = ? AND target IS NULL ORDER BY rowid DESC LIMIT {NEAR})
+            WHERE sent_at <= ? ORDER BY sent_at DESC LIMIT 1"
+        );
+        let values = (self.room(room).key, author.0.0, integer(until.0));
+        let row = self.rows(room).one(&sql, values, |row| Ok(row.get(0)?))?;
+        row.map(|row| self.row(room, row)).transpose()
+    }
+
     /// The time of its author's last shown message before this one, among so many of their posts on either side.
     pub fn sent_before(&self, kept: &Kept) -> Result<Option<Stamp>> {
-        const NEAR: usize = 16;
         let own = "SELECT sent_at, shown, target FROM posts INDEXED BY by_author WHERE room = ?1 AND author = ?2";
         let sql = format!(
             "SELECT max(sent_at) FROM (SELECT * FROM ({own} AND rowid < ?3 ORDER BY rowid DESC LIMIT {NEAR})

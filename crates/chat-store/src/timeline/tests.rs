@@ -195,7 +195,7 @@ fn only_the_latest_amendments_that_a_message_outlives_are_renewed_and_they_expir
         timeline.keep(ROOM, copy, true, true).unwrap();
     };
     let outlived = |timeline: &Timeline| {
-        let rows = timeline.outlived(ROOM, Stamp::MAX).unwrap().into_iter();
+        let rows = timeline.outlived(ROOM, Stamp::MAX, Stamp(0)).unwrap().into_iter();
         Vec::from_iter(rows.map(|it| timeline.row(ROOM, it.row).unwrap().message.post.id))
     };
     keep(&mut timeline, &message, 9);

@@ -8,6 +8,7 @@ use rooms::crypto::Secret;
 use rooms::{AccountId, Action, Done, Error, Request, RoomId};
 use serde_json::{Value, json};
 
+use super::queues::{Hold, Key};
 use super::steps::Step;
 use super::{Engine, Errand};
 use crate::asker::Asker;
@@ -33,6 +34,8 @@ pub struct Pending {
     room: Option<RoomId>,
     /// It waits for a read, and then begins again with that.
     awaits: Option<Read>,
+    /// Its account's later calls in the room wait for that too.
+    hold: Option<Hold>,
     /// Those that it has waited for.
     reads: Vec<Read>,
     /// It has joined, and waits for a read of what the room had by then.
@@ -77,6 +80,18 @@ impl Engine {
             return Ok(());
         }
         match self.begin(user, &call) {
+            Ok(Continue(asker))
+                if !self.queues.is_empty()
+                    && let Some(key) = Key::of(asker.account, &call)
+                    && self.queues.is_held(&key) =>
+            {
+                if self.queues.is_full(&key) {
+                    return self.answer(reply, Err(Error::Busy.into()));
+                }
+                let errand = Errand { user: Some(asker.user), call, reply, follows: false };
+                self.queues.push(&key, errand);
+                Ok(())
+            }
             Ok(Continue(asker)) => {
                 let rooms = awaited_reviews(self.view(&asker), &call);
                 if has_waited || rooms.is_empty() {
@@ -89,6 +104,22 @@ impl Engine {
             Ok(Break(value)) => self.answer(reply, Ok(value.into())),
             Err(failure) => self.answer(reply, Err(failure)),
         }
+    }
+
+    /// Takes the calls that have queued behind a read, until one of them must wait for another.
+    fn resume(&mut self, key: &Key) -> anyhow::Result<()> {
+        while let Some((Errand { user, call, reply, .. }, has_read_log)) = self.queues.pop(key) {
+            if reply.is_closed() {
+                continue;
+            }
+            let reads = Vec::from_iter(has_read_log.then_some(Read::Denial));
+            match self.begin(user, &call) {
+                Ok(Continue(asker)) => self.attempt(asker, call, reply, reads)?,
+                Ok(Break(value)) => self.answer(reply, Ok(value.into()))?,
+                Err(failure) => self.answer(reply, Err(failure))?,
+            }
+        }
+        Ok(())
     }
 
     fn attempt(
@@ -111,11 +142,13 @@ impl Engine {
                 (Request::BackUp, None)
             }
             Ok(Step::Read(request)) => (request, Some(Read::Missing)),
-            // It must not pass an earlier call of its account's.
-            Ok(Step::Ask(Request::In(room, _)))
-                if self.model.driver.awaits_fresh_log(asker.account, room) =>
+            // The driver has the last word. But if it refused this before the read, later sends would pass it.
+            Ok(Step::Ask(Request::In(room, Action::Send { ref content, ref label, .. })))
+                if let Err(failure) = self.view(&asker).check_post(room, content, label)
+                    && let Some((request, read)) =
+                        self.read_against(&failure, &asker, &call, &reads) =>
             {
-                (Request::FreshenLog(room), Some(Read::Behind))
+                (request, Some(read))
             }
             Ok(Step::Ask(request)) => {
                 match self.model.driver.shared_room(asker.account, &request) {
@@ -165,6 +198,11 @@ impl Engine {
         {
             return self.answer(reply, Err(refusal.into()));
         }
+        if let Request::In(room, Action::Send { .. }) = request
+            && let Some(last) = self.view(&asker).last_in_slow_mode(room)?
+        {
+            self.model.driver.on_last_message(room, &last.message);
+        }
         let room = match request {
             Request::In(room, _) => Some(room),
             Request::Look(address) => Some(address.id()),
@@ -174,11 +212,23 @@ impl Engine {
             time: self.model.clock().wall(),
             number: self.model.messages.timeline.number(),
         };
-        let has_joined = false;
+        let (has_joined, hold) = (false, None);
         let founder = if let Request::Found(it) = &request { Some(it.founder) } else { None };
         self.request(
             request,
-            Pending { asker, call, room, awaits, reads, has_joined, asked, founder, answer, reply },
+            Pending {
+                asker,
+                call,
+                room,
+                awaits,
+                hold,
+                reads,
+                has_joined,
+                asked,
+                founder,
+                answer,
+                reply,
+            },
         );
         Ok(())
     }
@@ -239,7 +289,9 @@ impl Engine {
         Ok(())
     }
 
-    fn request(&mut self, request: Request, pending: Pending) -> u64 {
+    fn request(&mut self, request: Request, mut pending: Pending) -> u64 {
+        let key = pending.awaits.and_then(|_| Key::of(pending.asker.account, &pending.call));
+        pending.hold = key.map(|key| self.queues.hold(key));
         let number = self.model.request(pending.asker.account, request);
         self.pending.insert(number, pending);
         number
@@ -251,6 +303,18 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
+        let Pending { awaits, hold, .. } = &self.pending[&number];
+        let (hold, has_read_log) = (hold.clone(), done.is_ok() && *awaits == Some(Read::Denial));
+        self.go_on(number, done)?;
+        let Some(hold) = hold.filter(|_| !self.pending.contains_key(&number)) else {
+            return Ok(());
+        };
+        self.queues.end(&hold, has_read_log);
+        self.resume(&hold.key)
+    }
+
+    /// The call gets its answer, or takes its next step, unless that must wait for a busy room.
+    fn go_on(&mut self, number: u64, done: Result<Done, Error<Refusal>>) -> anyhow::Result<()> {
         let Pending { asker, call, room, awaits, has_joined, .. } = &self.pending[&number];
         let is_read = *has_joined
             || matches!(

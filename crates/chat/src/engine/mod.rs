@@ -7,12 +7,14 @@
 //! |---|---|
 //! | `work`, `turns` | what waits, and whose turn it is |
 //! | `dispatch`, `steps` | a call's way through the engine, and the part that it goes to |
+//! | `queues` | the calls that wait behind an earlier one of their account's |
 //! | `waiting` | the calls that wait for news |
 //! | `outputs` | the part that each of the driver's outputs goes to |
 
 mod community;
 mod dispatch;
 mod outputs;
+mod queues;
 mod steps;
 mod turns;
 mod waiting;
@@ -49,6 +51,7 @@ use crate::unread::Unread;
 use crate::updates::News;
 use crate::view::View;
 use dispatch::{Held, Pending};
+use queues::Queues;
 use turns::Turns;
 use waiting::Waiting;
 use work::{Party, Work};
@@ -120,6 +123,7 @@ pub struct Engine {
     next_tick: Instant,
     /// The calls that the driver has yet to answer.
     pending: HashMap<u64, Pending>,
+    queues: Queues,
     /// Each with the busy rooms that it still waits for.
     held: Vec<(BTreeSet<RoomId>, Held)>,
     /// They wait for the commit.
@@ -154,6 +158,7 @@ impl Engine {
             shares: Shares::default(),
             next_tick: Instant::default(),
             pending: HashMap::new(),
+            queues: Queues::default(),
             held: Vec::new(),
             answers: Vec::new(),
             answers_to_marks: Vec::new(),

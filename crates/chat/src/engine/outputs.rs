@@ -6,7 +6,7 @@ use anyhow::Result;
 use base::Topic;
 use bytes::Bytes;
 use client::{Code, Refusal};
-use rooms::{AccountId, Done, Entered, Output, RecordId, RoomId, Ticket};
+use rooms::{AccountId, Done, Entered, Output, RecordId, RoomId, Scope, Ticket};
 
 use super::Engine;
 use crate::model::Model;
@@ -74,7 +74,14 @@ impl Engine {
                 }
             }
             Output::HasRead(room, entered) => self.on_read(room, entered)?,
-            Output::Review(room, scope) => model.messages.review(&mut model.driver, room, scope)?,
+            Output::Review(room, scope) => {
+                if matches!(scope, Scope::Node(_))
+                    && model.messages.timeline.may_have_outlived(room)?
+                {
+                    self.edits.watch(room);
+                }
+                model.messages.review(&mut model.driver, room, scope)?
+            }
             Output::List(ticket, room, scope) => self.list(ticket, room, scope, 0)?,
             Output::Expire { room, before, except } => {
                 model.messages.timeline.expire(room, before, &except)?

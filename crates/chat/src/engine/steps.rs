@@ -129,9 +129,16 @@ impl Engine {
         // One who was removed must not learn which messages the node has had since.
         let open = |name: &str| Ok::<_, Failure>(view.driver.room(me, view.find_room(name)?)?.id);
         let invitation = |name: &str| view.find_invitation(name);
-        let label = |room: &str, fields: [&Option<String>; 4]| {
+        let label = |room: &str, fields: [&Option<String>; 4], has_key| {
             let [channel, thread, reply_to, via] = fields.map(Option::as_deref);
-            view.label(view.find_room(room)?, Placing { channel, thread, reply_to, via })
+            view.label(view.find_room(room)?, Placing { channel, thread, reply_to, via, has_key })
+        };
+        let send = |room: &str, channel: &Option<String>, mut action| {
+            if let Action::Send { key: Some(key), .. } = &mut action {
+                key.former_channels =
+                    view.former_channels(view.find_room(room)?, channel.as_deref());
+            }
+            in_room(room, action)
         };
         match call {
             Call::Me {} => {
@@ -260,18 +267,19 @@ impl Engine {
             }
             Call::Send { room, text, key, failovers, reply_to, channel, thread, via } => {
                 let key = send_key(key, failovers)?;
-                let label = label(&room, [&channel, &thread, &reply_to, &via])?;
+                let label = label(&room, [&channel, &thread, &reply_to, &via], key.is_some())?;
                 let content = match reply_to {
                     Some(to) => view.reply(open(&room)?, &to, text)?,
                     None => Content::Text(text),
                 };
-                return in_room(&room, Action::Send { content, label, key });
+                return send(&room, &channel, Action::Send { content, label, key });
             }
             Call::Upload { room, .. } => return in_room(&room, Action::Typing),
             Call::SendFile(it) => {
                 let answers = it.reply_to.as_ref().map(|to| view.answered(open(&it.room)?, to));
-                let label = label(&it.room, [&it.channel, &it.thread, &it.reply_to, &it.via])?;
-                return in_room(&it.room, it.action(answers.transpose()?, label)?);
+                let fields = [&it.channel, &it.thread, &it.reply_to, &it.via];
+                let label = label(&it.room, fields, it.key.is_some())?;
+                return send(&it.room, &it.channel, it.action(answers.transpose()?, label)?);
             }
             Call::Download { room, message, .. } | Call::Preview { room, message } => {
                 view.find_visible(open(&room)?, &message)?;

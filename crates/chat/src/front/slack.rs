@@ -28,19 +28,32 @@ pub struct Payload {
 
 impl Payload {
     /// Scripts put a command's output between the quotes as it is, so a string may hold raw line breaks and tabs.
+    /// They also cut an emoji's escapes in half, and write files with a byte-order mark.
     pub fn parse(body: &[u8]) -> Result<Self, Refusal> {
-        let (mut strict, mut in_string, mut is_escaped) = (Vec::new(), false, false);
-        for &byte in body {
-            match byte {
-                ..b' ' if in_string && !is_escaped => {
-                    strict.extend(format!("\\u{byte:04x}").bytes())
+        let body = str::from_utf8(body).map_err(|_| invalid("the body must be UTF-8"))?;
+        let (mut strict, mut rest, mut in_string) =
+            (String::new(), body.trim_start_matches('\u{feff}'), false);
+        while let Some(char) = rest.chars().next() {
+            let mut length = char.len_utf8();
+            match (char, unit(rest), rest.get(6..).and_then(unit)) {
+                (..' ', ..) if in_string => strict += &format!("\\u{:04x}", u32::from(char)),
+                (_, Some(0xd800..0xdc00), Some(0xdc00..0xe000)) => {
+                    length = 12;
+                    strict += &rest[..length];
                 }
-                _ => strict.push(byte),
+                (_, Some(0xd800..0xe000), _) => {
+                    length = 6;
+                    strict.push(char::REPLACEMENT_CHARACTER);
+                }
+                _ => {
+                    length += usize::from(rest.starts_with("\\\"") || rest.starts_with("\\\\"));
+                    in_string ^= char == '"';
+                    strict += &rest[..length];
+                }
             }
-            in_string ^= byte == b'"' && !is_escaped;
-            is_escaped = byte == b'\\' && !is_escaped;
+            rest = &rest[length..];
         }
-        serde_json::from_slice(&strict).map_err(invalid)
+        serde_json::from_str(&strict).map_err(invalid)
     }
 
     pub fn text(&self) -> Result<String, Refusal> {
@@ -58,6 +71,11 @@ impl Payload {
         }
         Ok(text)
     }
+}
+
+/// The UTF-16 unit that the `json` begins with, if that is an escape such as `\u00e9`.
+fn unit(json: &str) -> Option<u16> {
+    u16::from_str_radix(json.strip_prefix("\\u")?.get(..4)?, 16).ok()
 }
 
 fn attachment(it: &Value) -> Result<String, Refusal> {
@@ -309,6 +327,17 @@ mod tests {
         }
         assert!(of(json!({ "text": " ", "attachments": null })).is_err());
         assert!(of(json!({ "text": "a", "attachments": [7] })).is_err());
+    }
+
+    #[test]
+    fn a_byte_order_mark_and_half_an_emoji_cost_no_other_words() {
+        let body =
+            [&b"\xef\xbb\xbf"[..], &br#"{"text": "\ud83d\ude00 \\ud83d \ude00 cut \ud83d"}"#[..]]
+                .concat();
+        assert_eq!(
+            Payload::parse(&body).unwrap().text().unwrap(),
+            "😀 \\ud83d \u{fffd} cut \u{fffd}"
+        );
     }
 
     #[test]

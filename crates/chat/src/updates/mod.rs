@@ -308,7 +308,9 @@ fn tell(
         let encoded = updates.messages.push_mut(encodings.message(view, kept)?);
         return Ok(encoded.size);
     };
-    if !told.insert((message, post.author, emoji.map(Into::into))) {
+    if view.timeline.is_renewal(kept)?
+        || !told.insert((message, post.author, emoji.map(Into::into)))
+    {
         return Ok(0);
     }
     let Some(emoji) = emoji else {

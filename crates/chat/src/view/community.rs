@@ -8,11 +8,12 @@ use anyhow::Result;
 use chat_store::timeline::{Direction, Kept, Part};
 use client::{Code, Refusal, invalid};
 use rooms::community::{self, Fold, MAX_PEOPLE};
-use rooms::record::is_name;
-use rooms::{AccountId, ChannelId, Error, Label, Position, Request, Room, RoomId};
+use rooms::record::{Content, is_name};
+use rooms::{AccountId, ChannelId, Error, Label, Position, RecordId, Request, Room, RoomId};
 
 use super::View;
 use super::current::channel_by_id;
+use super::finding::missing;
 use crate::answer::{self, Channel, ChannelUnread, Community};
 use crate::failure::Failure;
 use crate::names::handle;
@@ -27,6 +28,8 @@ pub struct Placing<'a> {
     pub thread: Option<&'a str>,
     pub reply_to: Option<&'a str>,
     pub via: Option<&'a str>,
+    /// It may be a retry.
+    pub has_key: bool,
 }
 
 impl<'a> View<'a> {
@@ -92,27 +95,93 @@ impl<'a> View<'a> {
     }
 
     pub fn label(self, room: RoomId, placing: Placing) -> Result<Label, Failure> {
-        let Placing { channel, thread, reply_to, via } = placing;
+        let Placing { channel: name, thread, reply_to, via, has_key } = placing;
         if via.is_some_and(|it| !is_name(it)) {
             return Err(Error::Name.into());
         }
         let mut label = Label { via: via.map(Into::into), ..Label::default() };
-        let channel = channel.map(|it| self.find_channel(room, it)).transpose()?;
-        if let Some(name) = thread.or(reply_to) {
+        let former = self.former_channels(room, name.filter(|_| has_key));
+        let channel = match name.map(|it| (it, self.find_channel(room, it))) {
+            // The driver refuses a channel that the room lacks, unless it finds an earlier try.
+            Some((name, Err(Failure::Missing(..)))) if !former.is_empty() => {
+                let (_, community) = self.community(room).expect("it has former channels");
+                let is_free = |id: &_| community.channel(*id).is_none() && !former.contains(id);
+                ChannelId::candidates(name.trim_start_matches('#')).find(is_free)
+            }
+            found => found.map(|it| it.1).transpose()?,
+        };
+        if thread.or(reply_to).is_some() {
             self.driver.room(self.asker.account, room)?;
-            let earlier = self.find_placed(room, name)?;
-            let (post, named) = (&earlier.message.post, self.find_message(room, name)?);
-            label.channel = self.channel_of(&earlier);
-            label.thread = thread.map(|_| post.body.label.thread.unwrap_or(named));
+        }
+        if let Some(name) = thread {
+            let named = self.find_message(room, name)?;
+            let member =
+                self.in_thread(room, named)?.ok_or_else(|| missing(room, Error::NoMessage))?;
+            label.channel = self.channel_of(&member);
+            // The id stays as it is given, though another try may lead, or a retry could be another send.
+            let is_within = self.timeline.lead(room, named)? == member.message.post.id;
+            label.thread =
+                member.message.post.body.label.thread.filter(|_| is_within).or(Some(named));
+        } else if let Some(name) = reply_to {
+            label.channel = self.channel_of(&self.find_kept(room, name)?);
         }
         match channel {
             Some(id) if label.thread.is_none() => label.channel = id,
-            Some(id) if id != label.channel => {
+            Some(id) if id != label.channel && !former.contains(&label.channel) => {
                 return Err(invalid("that thread is in another channel").into());
             }
             _ => {}
         }
         Ok(label)
+    }
+
+    /// Those that have had this name, and no longer do.
+    pub fn former_channels(self, room: RoomId, name: Option<&str>) -> Vec<ChannelId> {
+        let Some((name, (room, community))) = name.and_then(|it| Some((it, self.community(room)?)))
+        else {
+            return Vec::new();
+        };
+        let all = community.formerly(name.trim_start_matches('#'));
+        all.filter(|_| channel_by_id(room, name).is_none()).collect()
+    }
+
+    /// That message, though it may have been deleted. Once it has expired, the first that is left of its thread.
+    pub(super) fn in_thread(self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        let own = self.timeline.leading(room, id)?;
+        if let Some(kept) = own.filter(|it| it.message.post.body.content.amendment().is_none()) {
+            return Ok(Some(kept));
+        }
+        let (mut first, part) = (None, Part::Thread(self.timeline.lead(room, id)?));
+        self.timeline.walk_in(
+            room,
+            part,
+            Position::ZERO..Position::MAX,
+            Direction::Newer,
+            |at, _| {
+                first = Some(at);
+                false
+            },
+        )?;
+        first.map(|it| self.timeline.at(room, it)).transpose()
+    }
+
+    /// Whether the room's records, as they stand, let the asker send that.
+    pub fn check_post(self, room: RoomId, content: &Content, label: &Label) -> Result<(), Failure> {
+        let me = self.asker.account;
+        Ok(self.driver.room(me, room)?.check_post::<Refusal>(
+            me,
+            content,
+            label,
+            self.clock().wall(),
+        )?)
+    }
+
+    /// The asker's last message, if the room is in slow mode.
+    pub fn last_in_slow_mode(self, room: RoomId) -> Result<Option<Kept>> {
+        let Some((pause, _)) = self.community(room).and_then(|it| it.1.slow_mode()) else {
+            return Ok(None);
+        };
+        self.timeline.last_of(room, self.asker.account, self.clock().wall() + pause)
     }
 
     /// The rule that the message breaks while it has this `text`.

@@ -41,8 +41,15 @@ impl View<'_> {
 
     /// A message that the room shows, or has shown.
     pub fn find_placed(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
+        let kept = Some(self.find_kept(room, name)?);
+        kept.filter(Kept::is_placed).ok_or_else(|| missing(room, Error::NoMessage))
+    }
+
+    /// A message, though it may have been deleted, even before the node read it.
+    pub fn find_kept(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
         let post = self.timeline.leading(room, self.find_message(room, name)?)?;
-        post.filter(Kept::is_placed).ok_or_else(|| missing(room, Error::NoMessage))
+        post.filter(|it| it.message.post.body.content.amendment().is_none())
+            .ok_or_else(|| missing(room, Error::NoMessage))
     }
 
     /// What came before a post lies below the start of this, and what came after it from the end on.

@@ -48,8 +48,13 @@ impl View<'_> {
     /// Its position, or one past the room's end.
     fn first_unread(&self, room: RoomId, part: Part) -> anyhow::Result<Position> {
         let (account, mut first) = (self.account(), self.timeline.room(room).end + 1);
-        let read =
-            if let Part::Channel(id) = part { self.mark(room, id) } else { account.mark(room) };
+        let channel = match part {
+            Part::Whole => None,
+            Part::Channel(id) => Some(id),
+            Part::Thread(id) => self.in_thread(room, id)?.map(|it| self.channel_of(&it)),
+        };
+        let channel = channel.filter(|_| self.driver.is_community(room));
+        let read = channel.map_or(account.mark(room), |id| self.mark(room, id));
         self.timeline.walk_in(
             room,
             part,

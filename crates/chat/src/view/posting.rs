@@ -16,7 +16,7 @@ impl View<'_> {
     /// One that has been deleted will do, or a retry would be refused for a reply that is stored.
     pub fn answered(&self, room: RoomId, to: &str) -> Result<(RecordId, AccountId), Failure> {
         // The id stays as it is given, though another try may lead, or a retry could be another send.
-        Ok((self.find_message(room, to)?, self.find_placed(room, to)?.message.post.author))
+        Ok((self.find_message(room, to)?, self.find_kept(room, to)?.message.post.author))
     }
 
     pub fn edit(&self, room: RoomId, name: &str, text: String) -> Result<Action, Failure> {

@@ -8,8 +8,11 @@ mod faults;
 mod limits;
 mod moderation;
 mod moves;
+mod order;
 mod settings;
 mod siblings;
+mod slow_mode;
+mod threads;
 mod trials;
 mod tries;
 

@@ -94,11 +94,13 @@ pub struct SendKey {
     pub bytes: Vec<u8>,
     /// How often its client has moved on to a sibling. At most [`MAX_FAILOVERS`](crate::MAX_FAILOVERS).
     pub failovers: u8,
+    /// Others that an earlier try may have gone to, since they have had the name by which its caller gives the channel.
+    pub former_channels: Vec<ChannelId>,
 }
 
 impl From<&str> for SendKey {
     fn from(text: &str) -> Self {
-        Self { bytes: text.into(), failovers: 0 }
+        Self { bytes: text.into(), failovers: 0, former_channels: Vec::new() }
     }
 }
 

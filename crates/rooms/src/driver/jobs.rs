@@ -176,10 +176,6 @@ impl<E> Job<E> {
         matches!(self.task, Task::Presence)
     }
 
-    pub fn freshens_log(&self) -> bool {
-        matches!(self.task, Task::ReadLog(Need::Within(_)))
-    }
-
     fn is_join(&self) -> bool {
         matches!(self.task, Task::Join(_))
     }
@@ -194,6 +190,10 @@ impl<E> Job<E> {
             (&self.task, &self.stage),
             (Task::Act(Action::Send { .. }), Stage::Waiting | Stage::Listing(..))
         )
+    }
+
+    fn is_publishing_send(&self) -> bool {
+        matches!((&self.task, &self.stage), (Task::Act(Action::Send { .. }), Stage::Publishing(..)))
     }
 
     /// The key of the message that it has under way, if it has one.
@@ -398,6 +398,9 @@ impl<E: Clone> Space<E> {
         let mut turn = Turn::default();
         jobs.iter().for_each(|job| turn.update(job));
         let mut finished = Vec::new();
+        cx.pauses.end_sends(self.room.id, |account| {
+            jobs.iter().any(|it| it.account == account && it.is_publishing_send())
+        });
         let in_flight = BTreeSet::from_iter(jobs.iter().filter_map(Job::key_in_flight));
         let (mut is_send_held, current) = (false, self.room.keyring.current.map(|it| it.id()));
         let (mut earlier, mut changing) = (BTreeSet::new(), BTreeSet::new());

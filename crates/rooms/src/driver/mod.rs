@@ -14,6 +14,7 @@ mod follow_up;
 mod jobs;
 mod moves;
 mod overtaking;
+mod pauses;
 mod plan;
 mod presences;
 mod reach;
@@ -111,8 +112,7 @@ struct Cx<E> {
     lacks_rooms: bool,
     /// The last posts that this node has signed, and those before them.
     signed: [Set<RecordId>; 2],
-    /// Each account's last message in a room that is in slow mode.
-    last_sent: BTreeMap<(RoomId, AccountId), (Instant, RecordId)>,
+    pauses: pauses::Pauses,
 }
 
 /// The key of a [`Saved`] row. Rows are loaded in this order.
@@ -195,7 +195,7 @@ impl<E: Clone> Driver<E> {
             spared,
             lacks_rooms,
             signed: Default::default(),
-            last_sent: BTreeMap::new(),
+            pauses: Default::default(),
         };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
             Default::default();
@@ -461,12 +461,6 @@ impl<E: Clone> Driver<E> {
     /// Whether it has every change of the room from over [`FRESH`] ago.
     pub fn has_fresh_log(&self, room: RoomId) -> bool {
         self.spaces.get(&room).is_some_and(|it| it.log.was_read_within(&self.cx, FRESH))
-    }
-
-    /// Whether the account has [asked](Request::FreshenLog) for that, and still waits.
-    pub fn awaits_fresh_log(&self, account: AccountId, room: RoomId) -> bool {
-        let mut jobs = self.spaces.get(&room).into_iter().flat_map(|it| &it.jobs);
-        jobs.any(|it| it.account == account && it.freshens_log())
     }
 
     /// Starts a read of a private room's log. If a send would wait for that, and the last one failed, says why.

@@ -164,7 +164,7 @@ impl<'a, E> Draft<'a, E> {
             Action::Community(ref order) => {
                 return Ok(Some(Outcome::Done(self.obey(order, listed)?)));
             }
-            Action::Typing => self.check_sender().and(self.check_voice())?,
+            Action::Typing => self.room.check_sender(me).and(self.check_voice())?,
             Action::CatchUp | Action::Refresh => {}
             Action::Describe { ref name, ref description, open } => {
                 let old = self.room.about().cloned().unwrap_or_default();
@@ -254,7 +254,7 @@ impl<'a, E> Draft<'a, E> {
         // A refusal would be final, though all are shown the message.
         let is_kept = earlier.as_ref().is_some_and(|it| it.is_kept);
         if !is_kept {
-            self.check_sender()?;
+            room.check_sender(account.id())?;
         }
         if self.stopgap.is_none() && !room.is_ready_for_messages(&self.cx.network) {
             self.prepare();
@@ -614,11 +614,6 @@ impl<'a, E> Draft<'a, E> {
     fn check_room(&self) -> Result<(), Error<E>> {
         let members = self.room.roster.holders().filter(|it| it.1 != Role::Link);
         if members.count() < MAX_MEMBERS { Ok(()) } else { Err(Error::Full) }
-    }
-
-    fn check_sender(&self) -> Result<(), Error<E>> {
-        let may_send = self.person(self.account.id()).role() >= self.room.role_to_send();
-        may_send.then_some(()).ok_or(Error::Role)
     }
 
     fn check_heard(&self, is_open: bool) -> Result<(), Error<E>> {

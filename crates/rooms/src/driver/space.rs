@@ -230,6 +230,10 @@ impl<E: Clone> Space<E> {
                     for id in [message.post.id, message.post.send()] {
                         self.room.note_copy(id, message.post.author, sent_at);
                     }
+                    if self.accounts.contains(&message.post.author) {
+                        let is_new = cx.has_signed(message.post.id);
+                        cx.pauses.note(&self.room, &message, is_new, cx.now.wall);
+                    }
                     self.expiry.spare(&message);
                     self.check_overtaking(cx, &message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use super::api::Source;
 use super::{Driver, TICK};
 use crate::AccountId;
-use crate::community::MAX_SLOW_MODE;
 
 /// Read marks are saved at once among the rows that may be lost. Those that no call waits for are saved this often
 /// with their accounts.
@@ -38,7 +37,7 @@ impl<E: Clone> Driver<E> {
         self.moved.extend(ended.filter(|(_, it)| it.1).map(|it| it.0));
         if now.instant >= self.next_save && self.saving.is_empty() {
             self.next_save = now.instant + SAVE_MARKS;
-            self.cx.last_sent.retain(|_, (at, _)| now.instant < *at + MAX_SLOW_MODE);
+            self.cx.pauses.forget_past(now.wall);
             self.saving = mem::take(&mut self.marked);
         }
         for id in Vec::from_iter((0..SAVES_A_TICK).map_while(|_| self.saving.pop_first())) {

@@ -51,10 +51,11 @@ impl Room {
         (key, content, label): (&SendKey, &Content, &Label),
         kept: &[Try],
     ) -> Option<Earlier> {
-        let salts = key.salts(account);
+        let (salts, labels) = (key.salts(account), key.labels(label));
         // An erased post has lost its stem with its text.
         let sign = |origin, first: &Byline, is_kept| {
-            salts.iter().copied().find_map(|mut salt| {
+            let mut all = salts.iter().flat_map(|salt| labels.iter().map(|label| (*salt, label)));
+            all.find_map(|(mut salt, label)| {
                 salt[STEM] = first.salt[STEM];
                 let (name, after) = (first.name.clone(), first.after.clone());
                 let post =

@@ -282,6 +282,11 @@ impl Room {
         self.is_open() || self.invited.contains(node)
     }
 
+    /// Those that it has heard, and no longer does.
+    pub fn revoked_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.credentials.keys().map(|it| it.0).filter(|it| !self.hears(it))
+    }
+
     /// The latest first.
     pub(crate) fn presences(
         &self,

@@ -11,7 +11,7 @@ use crate::world::*;
 const KINDS: [Kind; 2] = [Kind::Public, Kind::Private];
 
 fn tried(text: &str, failovers: u8) -> Action {
-    let key = Some(SendKey { bytes: text.into(), failovers });
+    let key = Some(SendKey { failovers, ..text.into() });
     Action::send(Content::Text(text.into()), key)
 }
 
@@ -93,7 +93,7 @@ fn a_deletion_of_either_of_two_tries_holds_for_both() {
             assert!(world.texts(who, room).is_empty(), "seed {seed}");
         }
         // Another message with that key is not deleted.
-        let key = Some(SendKey { bytes: "once".into(), failovers: 0 });
+        let key = Some("once".into());
         world.act(c, room, Action::send(Content::Text("other".into()), key));
         world.run(30 * SECOND);
         assert_eq!(world.texts(bob, room), ["other"], "seed {seed}");

@@ -12,8 +12,8 @@ use crate::community::{
 use crate::driver::api::{Done, Founding, Order, Rules};
 use crate::driver::draft::Draft;
 use crate::label::is_channel_name;
-use crate::record::{Act, Ids, Post, Role, Signed};
-use crate::{AccountId, ChannelId, Error, RecordId, text};
+use crate::record::{Act, Content, Ids, Post, Role, Signed};
+use crate::{AccountId, ChannelId, Error, Label, RecordId, Room, text};
 
 /// A member is absent whose presence has had no copy for this part of the retention.
 const ABSENT: f64 = 0.6;
@@ -21,6 +21,54 @@ const ABSENT: f64 = 0.6;
 const FADING: f64 = 0.75;
 /// A moderator is told when a rule approves people who have joined within this time.
 const NEW: Duration = Duration::from_secs(3600);
+
+impl Room {
+    /// Whether their role and all rules but slow mode let them send that.
+    pub fn check_post<E>(
+        &self,
+        who: AccountId,
+        content: &Content,
+        label: &Label,
+        now: Stamp,
+    ) -> Result<(), Error<E>> {
+        self.check_sender(who)?;
+        let Some(community) = self.community() else {
+            return label.channel.is_general().then_some(()).ok_or(Error::NoChannel);
+        };
+        let is_message = content.amendment().is_none();
+        let Channel { announcements, closed, .. } =
+            community.channel(label.channel).ok_or(Error::NoChannel)?;
+        if is_message && closed.is_some() {
+            return Err(Error::ChannelClosed);
+        }
+        if self.is_moderator(who) {
+            return Ok(());
+        }
+        self.check_voice(who, now)?;
+        if is_message && announcements.is_some() {
+            return Err(Error::Announcements);
+        }
+        if let Some((most, _)) = community.max_mentions()
+            && content.text().is_some_and(|it| text::count_mentions(it) > usize::from(most))
+        {
+            return Err(Error::Mentions(most));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_sender<E>(&self, who: AccountId) -> Result<(), Error<E>> {
+        (self.roster.person(who).role() >= self.role_to_send()).then_some(()).ok_or(Error::Role)
+    }
+
+    /// Whether they may write anything.
+    fn check_voice<E>(&self, who: AccountId, now: Stamp) -> Result<(), Error<E>> {
+        match self.timeout(who, now) {
+            _ if self.awaits_approval(who) => Err(Error::Unapproved),
+            Some(end) => Err(Error::TimedOut(whole_seconds(end - now))),
+            None => Ok(()),
+        }
+    }
+}
 
 impl<'a, E> Draft<'a, E> {
     /// The founder's key signs how the room begins, so that an `undo` of its first owner leaves that.
@@ -93,53 +141,16 @@ impl<'a, E> Draft<'a, E> {
         if is_out { Err(Error::Closed) } else { Ok(()) }
     }
 
-    /// Whether the account may write anything.
     pub(super) fn check_voice(&self) -> Result<(), Error<E>> {
-        let (me, now) = (self.account.id(), self.cx.now.wall);
-        match self.room.timeout(me, now) {
-            _ if self.room.awaits_approval(me) => Err(Error::Unapproved),
-            Some(end) => Err(Error::TimedOut(whole_seconds(end - now))),
-            None => Ok(()),
-        }
+        self.room.check_voice(self.account.id(), self.cx.now.wall)
     }
 
-    /// Refuses what readers would [fold](crate::Room::fold). Otherwise the post starts slow mode's pause.
+    /// Refuses what readers would [fold](crate::Room::fold).
     pub(super) fn check_rules(&mut self, post: &Signed<Post>) -> Result<(), Error<E>> {
-        let (community, Post { content, label, .. }) = (self.community(), &post.body);
-        let is_message = content.amendment().is_none();
-        let Channel { announcements, closed, .. } =
-            community.channel(label.channel).ok_or(Error::NoChannel)?;
-        if is_message && closed.is_some() {
-            return Err(Error::ChannelClosed);
-        }
-        if self.room.is_moderator(post.author) {
-            return Ok(());
-        }
-        self.check_voice()?;
-        if is_message && announcements.is_some() {
-            return Err(Error::Announcements);
-        }
-        if let Some((most, _)) = community.max_mentions()
-            && content.text().is_some_and(|it| text::count_mentions(it) > usize::from(most))
-        {
-            return Err(Error::Mentions(most));
-        }
-        match community.slow_mode() {
-            Some((pause, _)) if is_message => self.keep_pause(post.id, pause),
-            _ => Ok(()),
-        }
-    }
-
-    fn keep_pause(&mut self, post: RecordId, pause: Duration) -> Result<(), Error<E>> {
-        let (sender, now) = ((self.room.id, self.account.id()), self.cx.now.instant);
-        match self.cx.last_sent.get(&sender) {
-            Some(&(_, last)) if last == post => {}
-            Some(&(at, _)) if now < at + pause => {
-                return Err(Error::SlowMode(whole_seconds(at + pause - now)));
-            }
-            _ => _ = self.cx.last_sent.insert(sender, (now, post)),
-        }
-        Ok(())
+        let (now, Post { content, label, .. }) = (self.cx.now.wall, &post.body);
+        self.room.check_post(post.author, content, label, now)?;
+        let pause = self.cx.pauses.begin(self.room, post, now);
+        pause.map_err(|wait| Error::SlowMode(whole_seconds(wait)))
     }
 
     /// For one whom a moderator invites or gives a role. The entry may be open now, and closed before they come.
