@@ -199,6 +199,16 @@ impl Person {
         self.grants.iter().any(|it| it.rank.role > role)
     }
 
+    /// Whether they have a grant from after these removals that nobody else has ended.
+    pub fn was_admitted_after(&self, removals: &Ids) -> bool {
+        let is_own = |end| self.removals[end].by.is_none();
+        self.grants.iter().any(|it| {
+            it.rank.role != Role::Link
+                && it.ends.iter().all(is_own)
+                && it.after.is_superset(removals)
+        })
+    }
+
     /// Whether somebody who removed them had seen this record, and let it stand.
     pub fn was_spared(&self, id: RecordId) -> bool {
         self.sanctions().any(|(_, it)| it.changes.contains(&id))
@@ -488,9 +498,7 @@ impl Roster {
     /// Whether they are a member, or were one and left of their own will. Only grants decide, since the
     /// lifting of a ban may be sealed under a key that takes their word to get.
     pub fn is_in_good_standing(&self, id: AccountId) -> bool {
-        let person = self.person(id);
-        let is_own = |end| person.removals[end].by.is_none();
-        person.grants.iter().any(|it| it.rank.role != Role::Link && it.ends.iter().all(is_own))
+        self.person(id).was_admitted_after(&Ids::new())
     }
 
     pub fn has_member(&self, id: AccountId) -> bool {

@@ -6,6 +6,7 @@ mod cursors;
 mod failing_reads;
 mod faults;
 mod limits;
+mod model;
 mod moderation;
 mod moves;
 mod order;

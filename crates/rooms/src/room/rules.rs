@@ -108,8 +108,9 @@ impl Room {
             let person = self.roster.person(who);
             let has_pass = |expulsions| community.has_pass(pass(who, &expulsions));
             // An approval covers what they wrote before earlier removals too.
-            !(self.roster.is_in_good_standing(who)
-                || has_pass(back_from(person.expulsions()))
+            let expulsions = back_from(person.expulsions());
+            !(person.was_admitted_after(&expulsions)
+                || has_pass(expulsions)
                 || has_pass(person.expulsions()))
         })
     }

@@ -495,3 +495,30 @@ fn fifty_thousand_members_are_all_approved_at_once_and_five_hundred_are_banned()
     // With Ada, and the founder.
     assert_eq!(room.members().count(), ids.len() + 2);
 }
+
+#[test]
+fn a_removal_ends_the_approval_of_one_who_had_stepped_down_from_the_removers_rank() {
+    let (mut world, [ada, bob, cy]) = World::of(["ada", "bob", "cy"]);
+    let (room, link) = found(&mut world, &[ada, bob, cy]);
+    [bob, cy].into_iter().for_each(|it| _ = world.act(ada, room, appoint(it, Role::Moderator)));
+    world.act(ada, room, entry(Entry::Closed));
+    world.act(cy, room, Action::Leave);
+    world.enter(cy, Request::Join(link));
+    world.act(bob, room, remove(cy));
+    world.run(5 * SECOND);
+    assert_eq!(world.ask(cy, Request::Join(link)), Err(Error::Closed));
+}
+
+#[test]
+fn an_approval_outlasts_the_undo_of_one_of_its_holders_earlier_removals() {
+    let (mut world, [ada, bob, cy]) = World::of(["ada", "bob", "cy"]);
+    let (room, link) = found(&mut world, &[ada, bob, cy]);
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.act(ada, room, entry(Entry::Approval));
+    [bob, ada].into_iter().for_each(|it| _ = world.act(it, room, remove(cy)));
+    world.act(ada, room, approve(cy));
+    world.enter(cy, Request::Join(link));
+    world.act(ada, room, undo(bob));
+    world.run(5 * SECOND);
+    world.say(cy, room, "hello");
+}

@@ -19,6 +19,8 @@ use crate::{AccountId, ChannelId, Error, Label, RecordId, Room, text};
 const ABSENT: f64 = 0.6;
 /// All who are absent are approved in one record once one of them is past this part, so such records are few.
 const FADING: f64 = 0.75;
+/// An approval outlasts an `undo` of so many of those who had removed its holder. Each doubles its passes.
+const MAX_UNDONE: usize = 5;
 /// A moderator is told when a rule approves people who have joined within this time.
 const NEW: Duration = Duration::from_secs(3600);
 
@@ -162,7 +164,7 @@ impl<'a, E> Draft<'a, E> {
     }
 
     fn approve(&mut self, all: &[AccountId]) {
-        let next = all.iter().map(|who| pass(*who, &self.person(*who).expulsions()));
+        let next = all.iter().flat_map(|who| self.passes(*who, self.person(*who).expulsions()));
         self.give(all.iter().flat_map(|who| self.stays(*who)).chain(next).collect());
     }
 
@@ -176,7 +178,20 @@ impl<'a, E> Draft<'a, E> {
         let earlier =
             presences.map(|it| &all & &it.1.after).filter(|it| person.bans().is_disjoint(it));
         let stays = BTreeSet::from_iter(earlier.chain(present).chain([Ids::new()]));
-        stays.into_iter().map(move |it| pass(who, &it))
+        Vec::from_iter(stays.into_iter().flat_map(|it| self.passes(who, it))).into_iter()
+    }
+
+    /// The pass for after these `expulsions`, and one for each set that an `undo` of their authors could leave.
+    fn passes(&self, who: AccountId, expulsions: Ids) -> Vec<RecordId> {
+        let author = |id: &RecordId| self.room.record(*id).map(|it| it.author);
+        let authors = BTreeSet::from_iter(expulsions.iter().map(author));
+        let mut all = vec![expulsions];
+        for undone in authors.into_iter().take(MAX_UNDONE) {
+            let without =
+                |set: &Ids| set.iter().filter(|it| author(it) != undone).copied().collect();
+            all.extend(Vec::from_iter(all.iter().map(without)));
+        }
+        all.iter().map(|it| pass(who, it)).collect()
     }
 
     /// Only a member's own node renews their presence, and once that has expired nothing says that they were there
