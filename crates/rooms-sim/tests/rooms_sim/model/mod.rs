@@ -47,7 +47,7 @@ struct Run {
 
 async fn compare(town: &Town, seed: u64) {
     let (mut rng, mut run) = (Rng::with_seed(seed), Run::new(town, seed).await);
-    let expiry = (seed % 4 == 0).then(|| rng.usize(..STEPS));
+    let expiry = seed.is_multiple_of(4).then(|| rng.usize(..STEPS));
     for step in 0..STEPS {
         if expiry == Some(step) {
             town.sleep(RETENTION * 5 / 2).await;
