@@ -24,4 +24,4 @@ A message of the same user and payload is sealed again with the key's salt, and 
 |---|---|---|
 | `lapsed_key_swallows_a_new_message` | The read ended its paging at ten minutes, but took every message of the last page. So an hour-old key with the same payload was acknowledged as the old message. | Only a message of the last ten minutes is a key's. A key that failing tries had renewed for longer, and that is then lost, can double. That is better than losing a new message. |
 | `lost_keys_and_two_dead_stop_publishes` | The read had to be whole, and so needed four keepers where a publish needs three. | A majority's page will do, since any majority has a copy of what was acknowledged. A minority's page is not kept: the search begins again. |
-| `search_for_lost_keys_spends_allowance`, `search_for_keys_spends_the_allowance` | It read ten minutes of any topic, 44 MB in the case, at the operator's cost, and all her users got `429`. A failed search began again, and hid its cause. | It reads 1 MiB of a topic and 4 MiB in all (the first bounds were four times that, and a member at the full size may read only 8 MB a keeper), and then only each topic's last 16 KiB. A retry behind more than that doubles. Charging the user was rejected, since she did not lose the keys. |
+| `search_for_lost_keys_spends_allowance`, `search_for_keys_spends_the_allowance` | It read ten minutes of any topic, 44 MB in the case, at the operator's cost, and all her users got `429`. A failed search began again, and hid its cause. | It reads 1 MiB of a topic and 4 MiB in all (the first bounds were four times that, and a member at the full size may read only 8 MB a keeper), and then only each topic's last 16 KiB. A retry behind more than that doubles, which is open (`retry_behind_the_searchs_bound_doubles`). Charging the user was rejected, since she did not lose the keys. |

@@ -71,6 +71,7 @@ class Community:
         self.record, self.numbers, self.moderators = CommunityRecord(), count(), moderators
         self.stop_writing, self.stop_reading = threading.Event(), threading.Event()
         self.followed: dict[str, set[str]] = {}
+        self.refused = 0
         names = [f"channel-{number}" for number in range(1, CHANNELS)]
         self.room: str = owner("create_community", name="Tidepool", channels=names)["room"]
         self.link: str = owner("link", room=self.room)["link"]
@@ -104,6 +105,7 @@ class Community:
         except RuntimeError as error:
             if "with 403: a moderator has timed you out" not in str(error):
                 raise
+            self.refused += 1
 
     def write(self, who: User, draw: random.Random) -> None:
         """A thread's root is the writer's own, so that their node has it. Some are deleted."""
@@ -265,7 +267,8 @@ def check(network: Mixed) -> list[str]:
         "threads": sum(it.thread is not None for it in record.posts.values()),
         "deletions": len(record.deleted),
         "spam": len(wave.accepted),
-        "posts in a timeout": sum(record.posts[id].account in record.timed_out for id in record.unlawful),
+        "tries in a timeout": community.refused
+        + sum(record.posts[it].account in record.timed_out for it in record.unlawful),
     }
     print(f"{CHANNELS} channels and {MODERATORS} moderators took {record.setup_calls} calls")
     print(f"{len(record.posts)} acknowledged posts: {counts}")

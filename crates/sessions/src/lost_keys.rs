@@ -26,7 +26,7 @@ const MAX_ALIKE: usize = 64;
 const MAX_SEARCHES: (usize, usize) = (64, 1 << 16);
 /// The most bytes that are read of one topic, and of all. They count in the operator's allowance, and in no quota.
 const MAX_BYTES: (usize, usize) = (1 << 20, 4 << 20);
-/// What is read of a topic once all that is spent.
+/// A topic's first page, which it has read whatever the others have cost.
 const LEAST_BYTES: usize = 16 << 10;
 /// About what a message weighs beside its payload.
 const ENVELOPE: usize = 200;
@@ -42,7 +42,7 @@ pub struct LostKeys {
     began: Option<Now>,
     searches: Mutex<HashMap<TopicId, Search>>,
     turns: Semaphore,
-    /// What all searches have read, the failed ones too.
+    /// What all searches have read past their first pages, the failed ones too.
     bytes: AtomicUsize,
 }
 
@@ -118,17 +118,15 @@ impl Service {
         let _turn = self.keys.lost.turns.acquire().await;
         let (mut next, mut bytes, all) = (Some(Start::Latest), 0, &self.keys.lost.bytes);
         while let Some(start) = next.filter(|_| !is_over(began) && bytes < MAX_BYTES.0) {
-            // Each topic has its latest messages read, whatever the others have cost.
-            let is_spent = all.load(Relaxed) >= MAX_BYTES.1;
-            let topic = topic.clone();
-            let (limit, max_bytes) =
-                (MAX_PAGE, if is_spent { LEAST_BYTES } else { MAX_BYTES.0 / 4 });
+            // Most topics end within the first page, so pages begin small and double.
+            let (topic, limit, max_bytes) = (topic.clone(), MAX_PAGE, bytes.max(LEAST_BYTES));
             let read = Command::History { topic, start, limit, max_bytes, partial: true };
             let Reply::Page(page) = self.call(read).await? else { return Err(searching()) };
             let page = page.map_err(refused)?;
             let read: usize = page.messages.iter().map(|it| ENVELOPE + it.payload.len()).sum();
+            let counted = if bytes == 0 { 0 } else { read };
+            let is_spent = all.fetch_add(counted, Relaxed) + counted >= MAX_BYTES.1;
             bytes += read;
-            all.fetch_add(read, Relaxed);
             // Any majority has a copy of what was acknowledged, and a publish needs no more keepers than that.
             if !page.has_majority() {
                 return Err(searching());
