@@ -340,6 +340,7 @@ paths:
               properties:
                 room: { $ref: "#/components/schemas/Named" }
                 size: { type: integer, minimum: 0, maximum: 25000000, description: Of the whole file. }
+                offset: { type: integer, minimum: 0, description: "Where the piece begins, so that the quota is checked for the file's rest. A preview goes first, with 0." }
                 name: { type: string, description: "The file's, so that a bad one is refused at once." }
                 data: { type: string, description: "Up to 64,000 bytes, in base64." }
       responses:

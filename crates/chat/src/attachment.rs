@@ -4,8 +4,18 @@ use client::{Code, Refusal, invalid};
 use rooms::file::{File, MAX_CAPTION, MAX_FILE_NAME, MAX_PIECE, MAX_PIECES, MAX_SIZE};
 use rooms::record::Content;
 use rooms::{AccountId, Action, Label, RecordId};
+use serde::{Deserialize, Serialize};
 
 use crate::call::{Attachment, send_key};
+
+/// A piece that a reader may have, at an `offset` in a message's file of `size` bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Located {
+    pub piece: String,
+    pub message: RecordId,
+    pub size: u64,
+    pub offset: u64,
+}
 
 pub fn too_large() -> Refusal {
     let megabytes = MAX_SIZE / 1_000_000;

@@ -83,9 +83,9 @@ pub enum Call {
         #[serde(skip_serializing_if = "Option::is_none")]
         via: Option<String>,
     },
-    /// Stores one piece, in base64, of a file of `size` bytes.
+    /// Stores one piece, in base64, at an `offset` in a file of `size` bytes.
     #[command(skip)]
-    Upload { room: String, size: u64, data: String, name: Option<String> },
+    Upload { room: String, size: u64, data: String, name: Option<String>, offset: Option<u64> },
     /// Sends the file that those pieces make.
     #[command(skip)]
     SendFile(Attachment),

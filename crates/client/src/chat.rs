@@ -149,8 +149,9 @@ impl Endpoint {
         let (size, mut pieces, answered) = (data.len(), Vec::new(), AtomicUsize::new(0));
         let upload = |start: usize| {
             let data = BASE64_STANDARD.encode(&data[start..size.min(start + PIECE)]);
-            let call =
-                json!({ "type": "upload", "room": room, "name": name, "size": size, "data": data });
+            let call = json!({
+                "type": "upload", "room": room, "name": name, "size": size, "offset": start, "data": data
+            });
             self.insist(call, &answered)
         };
         in_order((0..size).step_by(PIECE).map(upload), |answer| {

@@ -42,15 +42,18 @@ def send_file(
     """
     calls = _patient(rooms)
 
-    def upload(part: bytes) -> str:
-        return calls.pick("piece", str, "upload", Effect.NONE, room=room, name=name, size=len(data), data=part)
+    def upload(part: bytes, offset: int) -> str:
+        place = {"room": room, "name": name, "size": len(data), "offset": offset}
+        return calls.pick("piece", str, "upload", Effect.NONE, **place, data=part)
 
+    # It goes first, so that the node sees whether the file fits in the quota beside it.
+    stored_preview = upload(preview, 0) if preview else None
     pieces: list[str] = []
-    for piece in _in_order(lambda start: upload(data[start : start + PIECE]), range(0, len(data), PIECE)):
+    for piece in _in_order(lambda start: upload(data[start : start + PIECE], start), range(0, len(data), PIECE)):
         pieces.append(piece)
         if on_progress:
             on_progress(min(len(pieces) * PIECE, len(data)))
-    file = {"name": name, "pieces": pieces, "preview": upload(preview) if preview else None}
+    file = {"name": name, "pieces": pieces, "preview": stored_preview}
     post = {"room": room, "text": text, "channel": channel, "thread": thread, "via": via}
     return calls.ask(RoomMessage, "send_file", Effect.PORTABLE, key=secrets.token_hex(16), **post, **file)
 

@@ -51,15 +51,17 @@ export async function uploadFile(
     options,
     file,
   ];
-  const upload = async (part: Blob) => {
+  const upload = async (part: Blob, offset: number) => {
     const data = toBase64(new Uint8Array(await part.arrayBuffer()));
-    return (await insist(() => rooms.call("upload", { room, name, size, data }), signal)).piece;
+    return (await insist(() => rooms.call("upload", { room, name, size, offset, data }), signal))
+      .piece;
   };
+  // It goes first, so that the node sees whether the file fits in the quota beside it.
+  const preview = options.preview && (await upload(options.preview, 0));
   const pieces = await eachPiece(Math.ceil(size / PIECE), options, async (index) => {
     const part = file.slice(index * PIECE, (index + 1) * PIECE);
-    return [await upload(part), part.size];
+    return [await upload(part, index * PIECE), part.size];
   });
-  const preview = options.preview && (await upload(options.preview));
   const key = Client.freshKey();
   let mayBeStored = false;
   const message = { room, name, pieces, preview, text, key, reply_to, channel, thread, via };

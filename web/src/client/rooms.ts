@@ -218,7 +218,7 @@ export interface Calls extends CommunityCalls {
   direct: [{ who: string }, In];
   leave: [In, None];
   send: [In<{ text: string; key?: string; reply_to?: string } & Label>, RoomMessage];
-  upload: [In<{ size: number; data: string; name?: string }>, { piece: string }];
+  upload: [In<{ size: number; data: string; name?: string; offset?: number }>, { piece: string }];
   send_file: [
     In<
       {

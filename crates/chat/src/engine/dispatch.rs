@@ -397,10 +397,10 @@ impl Engine {
                     self.timed(&asker, |view, _| view.page(room, &query))?
                 }
                 (_, Call::Download { message, piece, .. }, Some(room)) => {
-                    json!(self.view(&asker).find_piece(room, &message, Some(piece))?.to_string())
+                    json!(self.view(&asker).find_piece(room, &message, Some(piece))?)
                 }
                 (_, Call::Preview { message, .. }, Some(room)) => {
-                    json!(self.view(&asker).find_piece(room, &message, None)?.to_string())
+                    json!(self.view(&asker).find_piece(room, &message, None)?)
                 }
                 (Done::Sent(id), _, Some(room)) => {
                     let placed = self.model.messages.place_alone(room, id)?;

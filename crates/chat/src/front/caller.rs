@@ -71,12 +71,12 @@ impl Caller {
             }
             Call::SignUp { code, name, join } => chat.sign_up(code, name, join, attempt).await,
             Call::AddHook { ref name, .. } => self.add_hook(name.clone(), call).await,
-            Call::Upload { room, size, data, name } => {
+            Call::Upload { room, size, data, name, offset } => {
                 name.iter().try_for_each(|it| check_name(it))?;
-                detached(self.upload(room, size, data)).await
+                detached(self.upload(room, name, size, offset, data)).await
             }
             Call::SendFile(_) => {
-                chat.files.on_sent(user);
+                chat.files_up.on_sent(user);
                 self.ask(call).await
             }
             Call::Download { .. } | Call::Preview { .. } => detached(self.download(call)).await,

@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 use sessions::{DEADLINE, Item, Line, Read, Service, clock, refused, too_late};
 
 use super::Caller;
-use crate::attachment::too_large;
+use super::transfers::Part;
+use crate::attachment::{Located, too_large};
 use crate::call::Call;
 use crate::uplink::Charge;
 
@@ -20,23 +21,36 @@ impl Caller {
     pub(super) async fn upload(
         self,
         room: String,
+        name: Option<String>,
         size: u64,
+        offset: Option<u64>,
         data: String,
     ) -> Result<Value, Refusal> {
         let data = BASE64_STANDARD.decode(data).map_err(|_| invalid("data must be base64"))?;
         if size > MAX_SIZE || data.len() > MAX_PIECE {
             return Err(too_large());
         }
-        self.ask::<Value>(Call::Upload { room, size, data: String::new(), name: None }).await?;
-        self.chat.files.admit(&self.user, size)?;
+        if offset > Some(size) {
+            return Err(invalid("a piece's offset is at most its file's size"));
+        }
+        let file = format!("{room}/{}", name.unwrap_or_default());
+        let call = Call::Upload { room, size, data: String::new(), name: None, offset };
+        self.ask::<Value>(call).await?;
+        let part = Part { file, size, offset, length: data.len() as u64 };
+        self.chat.files_up.admit(&self.user, &part)?;
         let piece = self.chat.uploads.run(self.user.number, self.store(&data)).await?;
-        self.chat.files.on_stored(&self.user, size, piece);
+        self.chat.files_up.on_stored(&self.user, &part);
         self.spare_rate(piece);
         Ok(json!({ "piece": piece.to_string() }))
     }
 
     pub(super) async fn download(self, call: Call) -> Result<Value, Refusal> {
-        let piece = self.ask::<String>(call).await?.parse().map_err(invalid)?;
+        let Located { piece, message, size, offset } = self.ask(call).await?;
+        let piece: Piece = piece.parse().map_err(invalid)?;
+        let (file, length) = (message.to_string(), piece.size.into());
+        self.chat
+            .files_down
+            .admit(&self.user, &Part { file, size, offset: Some(offset), length })?;
         let data = self.chat.downloads.run(self.user.number, self.fetch(piece)).await?;
         self.spare_rate(piece);
         Ok(json!({ "data": BASE64_STANDARD.encode(data) }))

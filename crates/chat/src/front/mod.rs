@@ -6,7 +6,7 @@ mod hooks;
 mod locals;
 mod slack;
 mod thread;
-mod uploads;
+mod transfers;
 mod window;
 
 use std::path::Path;
@@ -45,7 +45,8 @@ pub struct Chat {
     engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
     sign_ups: Semaphore,
     sign_up_key: [u8; 32],
-    files: uploads::Uploads,
+    files_up: transfers::Transfers,
+    files_down: transfers::Transfers,
     uploads: Window,
     downloads: Window,
 }
@@ -64,7 +65,8 @@ impl Chat {
             engine: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &identity.seed()[..]),
-            files: uploads::Uploads::default(),
+            files_up: transfers::Transfers::new(users::Kind::Publish),
+            files_down: transfers::Transfers::new(users::Kind::Read),
             uploads: Window::default(),
             downloads: Window::default(),
         })

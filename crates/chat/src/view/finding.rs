@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use chat_store::timeline::Kept;
 use client::{Code, Refusal, invalid};
-use rooms::file::Piece;
+use rooms::file::{File, Piece};
 use rooms::{AccountId, Action, Error, MAX_ROOMS, Position, RecordId, Request, RoomId};
 
 use super::View;
+use crate::attachment::Located;
 use crate::failure::Failure;
 use crate::names::{digits, find, link, linked_message};
 
@@ -79,11 +80,20 @@ impl View<'_> {
         room: RoomId,
         name: &str,
         index: Option<usize>,
-    ) -> Result<Piece, Failure> {
-        let content = self.find_visible(room, name)?.message.post.body.content;
-        let piece =
-            content.file().and_then(|it| index.map_or(it.preview, |at| it.pieces.get(at).copied()));
-        Ok(piece
+    ) -> Result<Located, Failure> {
+        let post = self.find_visible(room, name)?.message.post;
+        let locate = |file: &File| {
+            // A preview is a file of one piece.
+            let (pieces, at) = index.map_or((file.preview.as_slice(), 0), |at| (&file.pieces, at));
+            let sum = |pieces: &[Piece]| pieces.iter().map(|it| u64::from(it.size)).sum();
+            let piece = pieces.get(at)?.to_string();
+            Some(Located { piece, message: post.id, size: sum(pieces), offset: sum(&pieces[..at]) })
+        };
+        Ok(post
+            .body
+            .content
+            .file()
+            .and_then(locate)
             .ok_or(Refusal::new(Code::NotFound, "that message has no file, or no such piece"))?)
     }
 

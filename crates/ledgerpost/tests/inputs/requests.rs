@@ -31,7 +31,7 @@ decline "invitation":"$MESSAGE"
 direct "who":"$BOB"
 send "room":"$ROOM","text":"hi @bob and @eve's x|1f2e3d4c","key":"1"
 send "room":"$ROOM","text":"/me waves","reply_to":"$MESSAGE"
-upload "room":"$ROOM","size":3,"data":"YWJj","name":"a.txt"
+upload "room":"$ROOM","size":3,"data":"YWJj","name":"a.txt","offset":0
 send_file "room":"$ROOM","name":"a.txt","pieces":["$PIECE"],"preview":"$PIECE","text":"see"
 download "room":"$ROOM","message":"$FILE","piece":0
 preview "room":"$ROOM","message":"$FILE"

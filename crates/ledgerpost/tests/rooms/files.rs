@@ -103,9 +103,33 @@ async fn a_file_is_refused_past_its_size_or_a_quota_and_with_a_bad_name_or_token
     let message = ada.share(&room, &data).await.unwrap();
     assert_eq!(code(ada.share(&room, &data).await), Some(Code::OverQuota));
     assert!(bob.has(&message, &data).await);
-    // A read counts once it has come, so the quota may pass with this one's last pieces.
-    bob.is_denied(&message).await;
-    assert_eq!(bob.is_denied(&message).await, Some(Code::OverQuota));
+    let mut fetched = 0;
+    let again = bob.endpoint().fetch_file(&message, |done| fetched = done).await;
+    assert_eq!((code(again), fetched), (Some(Code::OverQuota), 0));
+    bob.call("messages", json!({ "room": room })).await;
+}
+
+#[tokio::test]
+async fn no_upload_uses_a_quota_up_with_offsets_or_without() {
+    let (cluster, _dir) = network(&["api.user_quota.publish=\"1MB\""]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    for (person, has_offsets) in [(ada, true), (bob, false)] {
+        let upload = |name: &str, piece: u64| {
+            let (offset, data) = (has_offsets.then_some(piece * 64_000), "A".repeat(85_332));
+            json!({ "room": room, "name": name, "size": 640_000, "offset": offset, "data": data })
+        };
+        // Pieces swap, and one is retried.
+        for piece in [0, 2, 1, 3, 3, 4, 5, 6, 7, 8, 9] {
+            person.call("upload", upload("a", piece)).await;
+        }
+        assert_eq!(code(person.try_once("upload", upload("b", 0)).await), Some(Code::OverQuota));
+        let mut taken = 0;
+        while code(person.try_once("upload", upload("a", taken)).await) != Some(Code::OverQuota) {
+            taken += 1;
+        }
+        assert!(taken <= if has_offsets { 0 } else { 4 }, "{taken} pieces were taken");
+        person.call("send", json!({ "room": room, "text": "hello" })).await;
+    }
 }
 
 #[tokio::test]
