@@ -110,7 +110,9 @@ impl Notifier {
         let shared = cutoffs::shared_since(model, id);
         let floor = |id: &RoomId| {
             let room = model.messages.timeline.room(*id);
-            let end = if room.has_history { room.end } else { Position::at(model.clock().wall()) };
+            // What the node had before it dropped the room is history too, however slow its clock.
+            let present = Position::at(model.clock().wall()).max(room.dropped);
+            let end = if room.has_history { room.end } else { present };
             let entered = shared.map_or(end, |it| Position::at(it.max(account.entered_at(*id))));
             (*id, subscriber.floors.get(id).copied().unwrap_or(end.min(entered.max(room.dropped))))
         };

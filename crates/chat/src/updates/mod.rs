@@ -230,7 +230,15 @@ fn precedes(view: View, kept: &Kept, login: &Login) -> bool {
     // What came with a request is delivered as that is accepted.
     let is_request = !login.rooms.contains(&kept.room) && joined.address.kind == Kind::Direct;
     let arrival = view.timeline.arrival(kept.room, view.asker.account, joined.at);
-    let start = if kept.number <= view.timeline.room(kept.room).history_number {
+    let is_history = kept.number <= view.timeline.room(kept.room).history_number;
+    // A join on this node has counted what it found as read, whatever the clocks say.
+    let was_found = is_history
+        && joined.at >= login.at
+        && arrival.is_some_and(|it| kept.number <= it.number)
+        && kept.position.is_some_and(|it| it <= view.account().mark(kept.room));
+    let start = if was_found {
+        Stamp::MAX
+    } else if is_history {
         login.at.max(joined.at)
     } else if arrival.is_none_or(|it| kept.number <= it.backlog_end) {
         // The network had it by the join. One that came later is live, however slow its sender's clock.
