@@ -27,7 +27,8 @@ pub const MAX_MESSAGES: usize = 200;
 const MAX_PAGES: u32 = 16;
 /// Pages with blocked messages count apart, up to two million messages.
 const MAX_BLOCKED_PAGES: u32 = 4000;
-const INCOMPLETE: &str = "Too few stores answered, so messages may be missing from this history";
+pub const INCOMPLETE: &str =
+    "Too few stores answered, so messages may be missing from this history";
 /// The most late messages in one answer.
 const MAX_LATE: usize = 500;
 const TOO_LATE: &str = "More messages came late than fit in one answer; ask from an earlier time";
@@ -550,7 +551,7 @@ impl Query {
     }
 }
 
-fn warn_of_gap(target: &str, text: &str, out: &mut Output) {
+pub fn warn_of_gap(target: &str, text: &str, out: &mut Output) {
     match out.caps.knows_fail() {
         true => out.send("WARN", &[VERB, "INCOMPLETE", target, text]),
         false => out.send("NOTICE", &[target, text]),

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use ::client::Refusal;
+use ::client::{Code, Refusal};
 use chat::Call;
 use chat::answer::{Message, Page, Unread};
 use chat::lines::Origin;
@@ -95,7 +95,7 @@ impl Task {
 
     /// `None` if the question is malformed.
     async fn find(
-        &self,
+        &mut self,
         room: RoomId,
         way: &str,
         params: &[&str],
@@ -105,7 +105,10 @@ impl Task {
         else {
             return Ok(None);
         };
-        self.read_to_end(room).await?;
+        match self.read_to_end(room).await {
+            Err(it) if it.code == Code::Unavailable => self.is_partial = true,
+            result => result?,
+        }
         let mut points = Vec::new();
         for reference in references {
             points.push(

@@ -271,10 +271,15 @@ impl Rooms {
         for Deleted { room, id, channel, later_lines } in &updates.deleted {
             let is_finished = updates.unfinished.is_none_or(|it| it.message != *id);
             let first = (is_finished && !self.deletions.remove(*id)).then(|| id.to_string());
-            let Some(seat) = self.seats.get(&(*room, *channel)) else { continue };
+            // The client keeps the window of a channel that has been closed.
+            let (place, parted) = ((*room, *channel), self.parted.iter());
+            let open = self.seats.get(&place);
+            let Some(seat) = open.into_iter().chain(parted).find(|it| it.place() == place) else {
+                continue;
+            };
             let can_redact = out.caps.has(Cap::Redaction);
             if !can_redact && is_finished {
-                *counts.entry(&seat.name).or_default() += 1;
+                *counts.entry((&seat.name, open.is_some())).or_default() += 1;
             }
             // A client finds a talk by who the line is from.
             let peer = |it| Source::new(&self.reader.caller, it, &seat.room.name, &out.node).0;
@@ -287,8 +292,9 @@ impl Rooms {
                 out.say(&source, "REDACT", &[&target, &line]);
             }
         }
-        for (name, count) in counts {
+        for ((name, is_open), count) in counts {
             match name.starts_with(PREFIX) {
+                true if !is_open => tell([format!("Messages deleted in {name}: {count}")], out),
                 true => out.send("NOTICE", &[name, &format!("Messages deleted here: {count}")]),
                 false => tell([format!("Messages deleted in your talk with {name}: {count}")], out),
             }

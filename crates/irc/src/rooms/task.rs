@@ -14,6 +14,7 @@ use super::news::{News, Reader};
 use super::people::Source;
 use super::seat::{self, Seat};
 use super::{Event, Rooms, SERVICE};
+use crate::history::{INCOMPLETE, warn_of_gap};
 use crate::input::Command;
 use crate::numeric;
 use crate::output::{Label, Output};
@@ -47,6 +48,8 @@ pub struct Task {
     pub unfollowed: BTreeSet<RoomId>,
     /// The kind of batch that the answer is, if any.
     pub batch: Option<&'static str>,
+    /// That batch may lack messages.
+    pub is_partial: bool,
     /// The message that it has sent, which the news must leave out.
     sent: Option<RecordId>,
     /// The news has not got as far as that.
@@ -120,6 +123,7 @@ impl Task {
             borrowed: seat.and_then(|it| it.borrowed),
             invitations,
             batch: None,
+            is_partial: false,
             sent: None,
             overtakes: false,
             unknown: rooms.unknown().cloned(),
@@ -153,6 +157,9 @@ impl Task {
             self.effects.into_iter().for_each(|it| it(rooms, out));
         };
         if let Some(kind) = self.batch {
+            if self.is_partial {
+                warn_of_gap(&self.target, INCOMPLETE, out);
+            }
             let batch = out.open(label, &[kind, &self.target]);
             out.within(batch, write);
             out.close(batch);
