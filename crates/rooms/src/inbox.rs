@@ -43,12 +43,24 @@ impl Account {
         &self,
         network: &Network,
     ) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
-        let open =
-            self.inbox.values().filter(|it| !it.is_answered && !self.ignored.contains(&it.from));
+        self.open_invitations().filter(|(it, _)| {
+            !self.ignored.contains(&it.author)
+                && !network.directory.is_revoked(&it.body.credential)
+                && !self.repeats_answered(it)
+        })
+    }
+
+    /// All that await an answer.
+    pub(crate) fn open_invitations(&self) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
+        let open = self.inbox.values().filter(|it| !it.is_answered);
         open.filter_map(|it| Some((Signed::trust(it.bytes.clone(), &(self.id(), it.origin))?, it)))
-            .filter(|(it, _): &(Signed<Invitation>, _)| {
-                !network.directory.is_revoked(&it.body.credential)
-            })
+    }
+
+    /// The node of a request's sender may not know that it was sent, and the repeat can have another id.
+    fn repeats_answered(&self, Signed { author, body, .. }: &Signed<Invitation>) -> bool {
+        let answered = self.inbox.iter().filter(|(_, it)| it.is_answered && it.from == *author);
+        body.address.kind == Kind::Direct
+            && answered.filter_map(|(id, _)| self.invitation(*id)).any(|it| body.repeats(&it))
     }
 
     /// Takes in a message of its inbox. Returns whether that has changed anything.
@@ -183,6 +195,19 @@ impl Invitation {
         let mut salt: [u8; 8] = rng.bytes();
         grant.into_iter().for_each(|id| salt[..4].copy_from_slice(&Mark::tag(id)));
         salt
+    }
+
+    /// Four bytes name a `series` of requests for direct messages. The rest is zero, unless the sender insists.
+    pub(crate) fn request_salt(series: u64, insistence: Option<[u8; 8]>) -> [u8; 8] {
+        let mut salt = insistence.unwrap_or_default();
+        salt[..4].copy_from_slice(&series.to_be_bytes()[..4]);
+        salt
+    }
+
+    fn repeats(&self, other: &Self) -> bool {
+        self.address == other.address
+            && self.salt[..4] == other.salt[..4]
+            && self.salt[4..] == [0; 4]
     }
 
     pub(crate) fn comes_with(&self, grant: RecordId) -> bool {

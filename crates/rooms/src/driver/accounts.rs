@@ -267,7 +267,7 @@ impl<E: Clone> Driver<E> {
 
     /// The account has left, so the node may forget the records that show these to admit nobody.
     pub(super) fn end_dead_invitations(&mut self, id: AccountId, room: RoomId) {
-        let open = self.accounts[&id].invitations(&self.cx.network).map(|(it, _)| it);
+        let open = self.accounts[&id].open_invitations().map(|(it, _)| it);
         let dead =
             open.filter(|it| it.body.address.id() == room && self.is_surely_closed(id, &it.body));
         let dead = BTreeSet::from_iter(dead.map(|it| it.id));
@@ -306,8 +306,7 @@ impl<E: Clone> Driver<E> {
         let is_accepted = self.accepted(id, invitation).is_some();
         let account = self.accounts.get(&id).ok_or(Error::NoAccount)?;
         account.inbox.get(&invitation).filter(|_| !is_accepted).ok_or(Error::NoInvitation)?;
-        let open =
-            account.invitations(&self.cx.network).map(|it| it.0).find(|it| it.id == invitation);
+        let open = account.open_invitations().map(|it| it.0).find(|it| it.id == invitation);
         if let Some(Signed { author, body, .. }) = open {
             self.answer(id, |it| it.author == author && it.body.address == body.address);
         }
@@ -317,7 +316,7 @@ impl<E: Clone> Driver<E> {
 
     /// Ends these open invitations on every node that has the account.
     fn answer(&mut self, id: AccountId, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
-        let open = self.accounts[&id].invitations(&self.cx.network).map(|it| it.0);
+        let open = self.accounts[&id].open_invitations().map(|it| it.0);
         for invitation in Vec::from_iter(open.filter(is_meant).map(|it| it.id)) {
             self.change(id, Fact::Answered(invitation));
         }

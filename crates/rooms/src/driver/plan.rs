@@ -279,7 +279,9 @@ impl<'a, E> Draft<'a, E> {
             }
             self.publish(&post, origin, key.is_some());
         }
-        if let Some(other) = room.address.other(self.account.id()) {
+        if let Some(other) = room.address.other(self.account.id())
+            && content.amendment().is_none()
+        {
             self.request_talk(other, false)?;
         }
         Ok(Some(Outcome::Done(Done::Sent(post.id))))

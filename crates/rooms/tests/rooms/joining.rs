@@ -67,6 +67,47 @@ fn a_strangers_direct_messages_are_not_fetched_until_the_request_is_accepted() {
 }
 
 #[test]
+fn a_declined_request_returns_only_when_its_sender_asks_again() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    for name in ["Ada", "Ada L."] {
+        let room = world.enter(ada, Request::Direct(bob.id));
+        world.run(SECOND);
+        let [request] = world.invitations(bob)[..] else { panic!("it has not come") };
+        world.nodes[bob.node].driver.decline(bob.id, request).unwrap();
+        world.nodes[ada.node].driver.rename(ada.id, name.into(), rooms::Position::ZERO).unwrap();
+        world.restart(ada.node);
+        world.say(ada, room, "hello?");
+        let elsewhere = world.import(ada);
+        world.run(5 * SECOND);
+        world.say(elsewhere, room, "hello??");
+        let moved = world.import(bob);
+        world.run(5 * SECOND);
+        assert_eq!([world.invitations(bob), world.invitations(moved)], [[], []]);
+    }
+}
+
+#[test]
+fn a_join_or_a_decline_ends_the_invitation_of_one_who_is_ignored() {
+    for joins in [true, false] {
+        let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(Kind::Public, &[ada]);
+        world.act(ada, room, Action::Invite(bob.id));
+        world.run(SECOND);
+        let [invitation] = world.invitations(bob)[..] else { panic!("it has not come") };
+        world.nodes[bob.node].driver.ignore(bob.id, ada.id, true).unwrap();
+        if joins {
+            let link = world.link(ada, room);
+            world.enter(bob, Request::Join(link));
+            world.act(bob, room, Action::Leave);
+        } else {
+            world.nodes[bob.node].driver.decline(bob.id, invitation).unwrap();
+        }
+        world.nodes[bob.node].driver.ignore(bob.id, ada.id, false).unwrap();
+        assert_eq!(world.invitations(bob), []);
+    }
+}
+
+#[test]
 fn two_requests_for_direct_messages_that_cross_lead_to_one_room() {
     let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
     let calls = [(ada, bob), (bob, ada)].map(|(who, to)| world.start(who, Request::Direct(to.id)));

@@ -57,9 +57,8 @@ impl<E> Draft<'_, E> {
         // A restart forgets that one was sent, and its repeat must stay declined.
         let era = u128::from(self.cx.now.wall.0)
             .checked_div(room.retention(&self.cx.network).as_micros());
-        let usual =
-            crypto::hash("ledgerpost 3 request salt", &(absence, era)).prefix().to_be_bytes();
-        let salt = if insists { self.cx.rng.bytes() } else { usual };
+        let series = crypto::hash("ledgerpost 3 request salt", &(absence, era)).prefix();
+        let salt = Invitation::request_salt(series, insists.then(|| self.cx.rng.bytes()));
         let mut request = self.invitation(other, salt, None)?;
         request.completes.own.insert(absence);
         self.last.push(request);
