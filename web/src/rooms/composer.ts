@@ -34,6 +34,7 @@ function ruleFor(room: Room, channel?: RoomChannel): string | undefined {
 }
 
 export class Composer {
+  private readonly uploads = h("div", "uploads");
   private readonly above = h("div", "above");
   private readonly input = h("textarea", {
     rows: 1,
@@ -61,7 +62,7 @@ export class Composer {
       sendButton(),
     ),
   );
-  readonly element = h("div", {}, this.rule, this.writing);
+  readonly element = h("div", {}, this.rule, this.uploads, this.writing);
   private room?: Room;
   private place?: Place;
   private replyTo?: string;
@@ -110,9 +111,9 @@ export class Composer {
     const suggest = (it: Person) =>
       button([h("bdi", "sender", it.name), idIfAlike(it)], () => this.complete(it));
     const suggested = this.suggested();
+    render(this.uploads, account.uploads.rows(room.id));
     render(
       this.above,
-      account.uploads.rows(room.id),
       account.replyTo &&
         h(
           "p",
