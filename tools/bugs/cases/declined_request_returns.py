@@ -2,8 +2,6 @@
 
 Ada asks Bob for direct messages, and he declines. Her further messages send no new request, until her node restarts.
 Her next one then puts a new request before him, and notifies his webhook.
-Cause: `request_talk` (crates/rooms/src/driver/plan/invitations.rs) gives the repeat the usual salt, so that it has the
-first one's id. But `direct` has given the first a random one. The id also covers her name, which may have changed.
 With --control her node stays up.
 """
 

@@ -2,7 +2,6 @@
 
 Bob may read 2 MB, and opens a file of 4 MB. The node serves pieces until his quota is gone, and then refuses the rest.
 He has no file, and for 30 days no page and no updates of any room.
-Cause: `Caller::download` (crates/chat/src/front/files.rs) never compares the file's size with what is left.
 With --control the file has 1 MB.
 """
 

@@ -2,7 +2,6 @@
 
 Bob's file is on its way when Ada makes the channel one for announcements. It is refused, and its row, with the reason
 and Discard, is hidden with the composer. So the file vanishes from the screen as one that was sent does.
-Cause: `Composer.show` (web/src/rooms/composer.ts) hides `writing`, which holds the uploads, unless he may post.
 With --control he is refused for a timeout, which leaves the composer.
 """
 

@@ -2,7 +2,6 @@
 
 Ada invites Bob to a private room. He ignores her, joins by a link, and leaves. Once he stops ignoring her, the old
 invitation is listed again, though his leave has ended its grant: `accept` gets 403.
-Cause: `Account::answer` (crates/rooms/src/driver/accounts.rs) goes through `invitations`, which leaves the ignored out.
 With --control he does not ignore her.
 """
 

@@ -2,7 +2,6 @@
 
 The clock of Bob's node is 30 s slow. Ada writes in a room, and he then joins it. His IRC client gets her message as a
 live line, which highlights him, though the node counts it as read and notifies nobody.
-Cause: for a room's history, `precedes` (crates/chat/src/updates.rs) compares the sender's clock with the time of the join.
 With --control the clock is right.
 """
 

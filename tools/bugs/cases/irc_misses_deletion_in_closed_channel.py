@@ -2,7 +2,6 @@
 
 Bob's IRC client has shown a message in `seeds`. Ada closes that channel, deletes the message, and opens it again.
 The client is parted and joined again, and never hears of the deletion, so its window keeps the text.
-Cause: `tell_of_deletions` (crates/irc/src/rooms/news.rs) skips a channel that has no seat, though `parted` has it.
 With --control she deletes before she closes.
 """
 

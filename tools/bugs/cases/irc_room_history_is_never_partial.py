@@ -2,7 +2,6 @@
 
 Bob's node has all of a room's messages, and two of five stores die. `CHATHISTORY` of a topic warns and answers, and so
 does a `partial` page of the room. That of the room's channel fails, and gives no line.
-Cause: `find` (crates/irc/src/rooms/history.rs) ends at the refusal of `read_to_end`.
 With --control one store dies.
 """
 

@@ -2,8 +2,6 @@
 
 Ada may publish 3 MB, and sends a file of 2 MB with the Python client. Her node is restarted past the middle.
 The client's retry is refused: "2.0 MB more do not fit". The file never can be sent, since over a third of her quota is gone.
-Cause: only the node's memory knows that a file is under way, and a piece tells the whole size, not the rest
-(`Uploads::admit` in crates/chat/src/front/uploads.rs). So does any pause of two minutes.
 With --control the node stays up.
 """
 

@@ -2,8 +2,6 @@
 
 Ada may publish 3 MB. She cancels a file of 2 MB past the middle, and sends it again. That cannot fit, but the node
 takes pieces until her quota is gone. She then has no file, and can send no message for 30 days.
-Cause: `Uploads::admit` (crates/chat/src/front/uploads.rs) takes any piece that names the same size within two minutes
-for the first upload's, until twice that size is stored, and checks nothing.
 With --control the second file is one byte longer.
 """
 

@@ -2,8 +2,6 @@
 
 The clock of Bob's node is 30 s slow. He has read Ada's direct messages, leaves, and opens the talk again. His webhook is
 told of all that are dated after his node's present, a second time.
-Cause: `set_floors` (crates/chat/src/notifications/choice.rs) takes the node's clock for the end of the history, and
-`lower_floor` can only lower that. A direct room that is opened again has no read mark to hold them back.
 With --control the clock is right.
 """
 

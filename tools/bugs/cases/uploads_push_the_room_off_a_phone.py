@@ -2,7 +2,7 @@
 
 Ada picks 20 files on a slow line. Their rows take the whole screen: the messages get 11 px, and the box to write in lies
 below the screen. Rows of failed uploads stay until each is discarded.
-Cause: `.above` (web/src/rooms/composer.ts, rooms.css) has no greatest height. With --control she picks two.
+With --control she picks two.
 """
 
 from ..drivers.pages import run_steps
