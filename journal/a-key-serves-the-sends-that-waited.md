@@ -11,4 +11,6 @@ Publishing the message with its key would be simpler, but would take a key for e
 
 **Cost.** One who leaves while a message waits, which is up to 5 s, can read it. She could before, if the node had yet to hear of her leave.
 
-**Test.** `sends_go_through_in_order_while_people_leave_…`.
+**A bug beside it.** Without the fix our first test did not fail by a refusal, but by the messages' order. While a send was publishing its key, a later one could pass it under a key from another node. Later sends now wait for it.
+
+**Tests.** `no_send_is_refused_while_people_leave_…`, `sends_go_through_in_order_…` and `a_send_that_makes_a_key_is_not_passed_…`.

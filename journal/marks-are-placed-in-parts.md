@@ -15,5 +15,7 @@ The room also stays busy until its marks are placed, 16 at a time, as it does fo
 
 **Test.** `after_a_lost_file_marks_are_placed_a_few_in_a_round_…` bounds SQLite's instructions for each member, and for the largest round.
 
+**The case** also demanded that the room be read within 20 s, and began to call other rooms only then. That judged the machine: the mended node took 12 s on three cores, and 21 s when it shared them with three other cases. It now calls other rooms from the start, and the test above bounds the work.
+
 **The set-up's `503`.** One run of this case was refused a new user, at about the 1,500th, since the network had not stored her within 6 s. We looked for a cost that grows, and found none: 4,000 users on a busy disk took 20 to 90 ms each from first to last, and none over 1 s. Runs of 6,000, 10,000 and 20,000 had no refusal.
 A stalled disk would explain it, and the refusal frees the name. So set-ups now retry, as a client would.

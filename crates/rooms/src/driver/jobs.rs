@@ -196,6 +196,14 @@ impl<E> Job<E> {
         matches!((&self.task, &self.stage), (Task::Act(Action::Send { .. }), Stage::Publishing(..)))
     }
 
+    /// Whether it publishes what the room lacks for its message.
+    fn is_preparing_send(&self) -> bool {
+        matches!(
+            (&self.task, &self.stage),
+            (Task::Act(Action::Send { .. }), Stage::Publishing(.., Next::PlanAgain))
+        )
+    }
+
     /// The key of the message that it has under way, if it has one.
     fn key_in_flight(&self) -> Option<Option<KeyId>> {
         let (Some(Side::Sending), Stage::Publishing(_, rest, _)) = (self.side(), &self.stage)
@@ -425,7 +433,7 @@ impl<E: Clone> Space<E> {
                     job.stage = Stage::Over(Err(error));
                 }
             }
-            is_send_held |= job.is_waiting_send();
+            is_send_held |= job.is_waiting_send() || job.is_preparing_send();
             changing.extend(job.is_waiting_change().then_some(job.account));
             turn.update(job);
         }

@@ -396,3 +396,38 @@ fn the_keys_that_many_removals_call_for_are_no_flood() {
     world.say(ada, room, "hello");
     assert!(log_reads(&world, ada, room).0 - before < 10);
 }
+
+#[test]
+fn no_send_is_refused_while_people_leave_through_one_node_faster_than_a_key_is_stored() {
+    let (mut world, room, all) = large_room();
+    let (ada, link) = (all[0], world.link(all[0], room));
+    let leavers = Vec::from_iter((0..60).map(|_| world.add_account(all[1].node, "Leaver")));
+    leavers.iter().for_each(|it| _ = world.enter(*it, Request::Join(link)));
+    let mut sends = Vec::new();
+    for leaver in leavers {
+        world.start(leaver, Request::In(room, Action::Leave));
+        for _ in 0..5 {
+            world.nodes[ada.node].stall = SECOND;
+            world.run(SECOND / 20);
+        }
+        sends.push(world.start(ada, Request::In(room, send("hello"))));
+    }
+    sends.into_iter().for_each(|it| _ = world.finish(it).unwrap());
+}
+
+#[test]
+fn a_send_that_makes_a_key_is_not_passed_by_the_next_though_another_key_comes_first() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(cy, room, Action::Leave);
+    world.act(ada, room, Action::Refresh);
+    world.nodes[ada.node].stall = 3 * SECOND;
+    let first = world.start(ada, Request::In(room, send("first")));
+    world.say(bob, room, "Bob's");
+    world.run(SECOND);
+    world.say(ada, room, "second");
+    world.finish(first).unwrap();
+    let time =
+        |text| world.shown(ada.node, room).iter().find(|it| text_of(it) == text).unwrap().sent_at;
+    assert!(time("first") <= time("second"));
+}
