@@ -403,13 +403,11 @@ fn no_send_is_refused_while_people_leave_through_one_node_faster_than_a_key_is_s
     let (ada, link) = (all[0], world.link(all[0], room));
     let leavers = Vec::from_iter((0..60).map(|_| world.add_account(all[1].node, "Leaver")));
     leavers.iter().for_each(|it| _ = world.enter(*it, Request::Join(link)));
+    world.nodes[ada.node].distance = SECOND / 2;
     let mut sends = Vec::new();
     for leaver in leavers {
         world.start(leaver, Request::In(room, Action::Leave));
-        for _ in 0..5 {
-            world.nodes[ada.node].stall = SECOND;
-            world.run(SECOND / 20);
-        }
+        world.run(SECOND / 4);
         sends.push(world.start(ada, Request::In(room, send("hello"))));
     }
     sends.into_iter().for_each(|it| _ = world.finish(it).unwrap());

@@ -47,6 +47,8 @@ pub struct Node {
     pub lag: Duration,
     /// How long its next publish waits before it leaves.
     pub stall: Duration,
+    /// Each of them takes so much longer.
+    pub distance: Duration,
     /// Each of its reads waits so long for its turn.
     pub queue: Duration,
     pub reads: usize,
@@ -162,6 +164,7 @@ impl World {
             is_cut_off,
             lag,
             stall: Duration::ZERO,
+            distance: Duration::ZERO,
             queue: Duration::ZERO,
             reads,
             read: BTreeMap::new(),
@@ -473,7 +476,9 @@ impl World {
                     return self.plan(index, 2 * STEP, failure);
                 }
                 mishap.iter_mut().for_each(|it| it.after -= 1);
-                let there = std::mem::take(&mut self.nodes[index].stall) + self.delay();
+                let there = std::mem::take(&mut self.nodes[index].stall)
+                    + self.nodes[index].distance
+                    + self.delay();
                 let (result, back) = (luck.map(|()| message.key.sent_at), self.delay());
                 if luck.is_ok() || (!self.nodes[index].is_cut_off && self.rng.bool()) {
                     let late = SECOND * if luck.is_ok() { 0 } else { self.rng.u32(..20) };
