@@ -6,7 +6,7 @@
 
 **Cause.** Residents were approved only as the entry ceased to be open, so the owner's rule leant on the moderator's approvals.
 
-**Fix.** Whoever sets an entry other than `open` approves, in their own name, all who may write by then. That includes members who are away, and were approved by another moderator's node.
+**Fix.** Whoever sets an entry other than `open` approves, in their own name, all members who may write by then.
 
 **Tests.** `undo_silences_old_members`, `a_rule_of_entry_keeps_its_approvals…`.
 

@@ -282,10 +282,6 @@ impl Community {
         )
     }
 
-    pub(crate) fn passes(&self) -> impl Iterator<Item = RecordId> {
-        self.passes.values().flatten().copied()
-    }
-
     pub(crate) fn has_pass(&self, pass: RecordId) -> bool {
         self.passes.values().any(|it| it.contains(&pass))
     }

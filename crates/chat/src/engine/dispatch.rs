@@ -8,7 +8,7 @@ use rooms::crypto::Secret;
 use rooms::{AccountId, Action, Done, Error, Request, RoomId};
 use serde_json::{Value, json};
 
-use super::queues::{Hold, Key};
+use super::queues::{Hold, Key, Made};
 use super::steps::Step;
 use super::{Engine, Errand};
 use crate::asker::Asker;
@@ -49,9 +49,11 @@ pub struct Pending {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Read {
+pub enum Read {
     /// For what the call has named, and the node [lacks](Failure::Missing).
     Missing,
+    /// The same, if that is in the call's room.
+    InRoom,
     /// Of the account's list of rooms. The call may then lack something in one of those.
     Rooms,
     /// Of the log of its room, whose records have [forbidden](Failure::Denied) it.
@@ -95,7 +97,7 @@ impl Engine {
             Ok(Continue(asker)) => {
                 let rooms = awaited_reviews(self.view(&asker), &call);
                 if has_waited || rooms.is_empty() {
-                    return self.attempt(asker, call, reply, Vec::new());
+                    return self.attempt(asker, call, reply, Vec::new(), &[]);
                 }
                 let errand = Errand { user: Some(asker.user), call, reply, follows: false };
                 self.held.push((rooms, Held::Call(errand.into())));
@@ -108,13 +110,13 @@ impl Engine {
 
     /// Takes the calls that have queued behind a read, until one of them must wait for another.
     fn resume(&mut self, key: &Key) -> anyhow::Result<()> {
-        while let Some((Errand { user, call, reply, .. }, has_read_log)) = self.queues.pop(key) {
+        while let Some((Errand { user, call, reply, .. }, made)) = self.queues.pop(key) {
             if reply.is_closed() {
                 continue;
             }
-            let reads = Vec::from_iter(has_read_log.then_some(Read::Denial));
+            let reads = made.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
             match self.begin(user, &call) {
-                Ok(Continue(asker)) => self.attempt(asker, call, reply, reads)?,
+                Ok(Continue(asker)) => self.attempt(asker, call, reply, reads, &made)?,
                 Ok(Break(value)) => self.answer(reply, Ok(value.into()))?,
                 Err(failure) => self.answer(reply, Err(failure))?,
             }
@@ -128,6 +130,7 @@ impl Engine {
         call: Call,
         reply: Reply,
         mut reads: Vec<Read>,
+        made: &[Made],
     ) -> anyhow::Result<()> {
         let has_asked = reads.contains(&Read::Missing);
         let before = (!has_asked).then(|| self.notifier.read_before(self.view(&asker), &call));
@@ -179,6 +182,10 @@ impl Engine {
                 None => return self.answer(reply, Err(failure)),
             },
         };
+        // That read has just failed for the call before it in its queue.
+        if let Some((_, Some(error))) = made.iter().find(|it| Some(it.0) == awaits) {
+            return self.answer(reply, Err(error.clone().into()));
+        }
         // A public message leaves before the read that it takes could be refused.
         if let Request::In(room, Action::Send { .. }) = request
             && self
@@ -250,7 +257,13 @@ impl Engine {
         };
         match failure {
             Failure::Behind(room) => Some((Request::FreshenLog(*room), Read::Behind)),
-            Failure::Missing(request, _) => unless_made(Request::clone(request), Read::Missing),
+            Failure::Missing(request, _) => {
+                let is_in_room = matches!(**request, Request::In(..));
+                unless_made(
+                    Request::clone(request),
+                    if is_in_room { Read::InRoom } else { Read::Missing },
+                )
+            }
             Failure::Refused(it) if it.code == client::Code::NotFound && reads.is_empty() => {
                 rooms()
             }
@@ -304,12 +317,15 @@ impl Engine {
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
         let Pending { awaits, hold, .. } = &self.pending[&number];
-        let (hold, has_read_log) = (hold.clone(), done.is_ok() && *awaits == Some(Read::Denial));
+        let hold = hold
+            .clone()
+            .zip(*awaits)
+            .map(|(hold, read)| (hold, (read, done.as_ref().err().cloned())));
         self.go_on(number, done)?;
-        let Some(hold) = hold.filter(|_| !self.pending.contains_key(&number)) else {
+        let Some((hold, read)) = hold.filter(|_| !self.pending.contains_key(&number)) else {
             return Ok(());
         };
-        self.queues.end(&hold, has_read_log);
+        self.queues.end(&hold, read);
         self.resume(&hold.key)
     }
 
@@ -360,7 +376,7 @@ impl Engine {
                 return Ok(());
             }
             reads.push(read);
-            return self.attempt(asker, call, reply, reads);
+            return self.attempt(asker, call, reply, reads, &[]);
         }
         let done = done.map_err(Failure::from);
         if let Err(denial @ Failure::Denied(_)) = &done

@@ -5,10 +5,12 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use rooms::AccountId;
+use client::Refusal;
 use rooms::text::SHORT_ID;
+use rooms::{AccountId, Error};
 
 use super::Errand;
+use super::dispatch::Read;
 use crate::call::Call;
 use crate::names::{digits, link};
 
@@ -34,6 +36,9 @@ impl Key {
     }
 }
 
+/// A read that has ended, with its error if it has failed.
+pub type Made = (Read, Option<Error<Refusal>>);
+
 /// A read that holds a queue up.
 #[derive(Clone)]
 pub struct Hold {
@@ -50,8 +55,8 @@ struct Queue {
     holds: usize,
     errands: VecDeque<Errand>,
     arrivals: u64,
-    /// The room's log has been read since so many had come, so none of them needs another read before a refusal.
-    covered: u64,
+    /// The last of each kind. It began after so many calls had come, and so counts for those too.
+    reads: Vec<(Made, u64)>,
 }
 
 impl Queues {
@@ -80,21 +85,23 @@ impl Queues {
         Hold { key, arrivals: queue.arrivals }
     }
 
-    /// The calls must then be [taken](Self::pop). It `has_read_log` if that was new, and whole.
-    pub fn end(&mut self, hold: &Hold, has_read_log: bool) {
+    /// The calls must then be [taken](Self::pop).
+    pub fn end(&mut self, hold: &Hold, read: Made) {
         let queue = self.0.get_mut(&hold.key).expect("it is held");
         queue.holds -= 1;
-        queue.covered = queue.covered.max(if has_read_log { hold.arrivals } else { 0 });
+        queue.reads.retain(|it| it.0.0 != read.0);
+        queue.reads.push((read, hold.arrivals));
     }
 
-    /// The next call, unless the queue is held. With it comes whether the log has been read since it came.
-    pub fn pop(&mut self, key: &Key) -> Option<(Errand, bool)> {
+    /// The next call, unless the queue is held, with the reads that have been made since it came.
+    pub fn pop(&mut self, key: &Key) -> Option<(Errand, Vec<Made>)> {
         let queue = self.0.get_mut(key).filter(|it| it.holds == 0)?;
-        let is_covered = queue.arrivals - (queue.errands.len() as u64) < queue.covered;
+        let earlier = queue.arrivals - queue.errands.len() as u64;
+        let reads = queue.reads.iter().filter(|it| earlier < it.1).map(|it| it.0.clone()).collect();
         let next = queue.errands.pop_front();
         if next.is_none() {
             self.0.remove(key);
         }
-        Some((next?, is_covered))
+        Some((next?, reads))
     }
 }

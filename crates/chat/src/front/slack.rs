@@ -58,8 +58,12 @@ impl Payload {
 
     pub fn text(&self) -> Result<String, Refusal> {
         let blocks = all(self.blocks.iter().flatten(), part, "\n")?;
-        // It often repeats the blocks, for notifications.
-        let summary = self.text.as_deref().map(unescape).filter(|it| !blocks.contains(it));
+        // It often repeats whole lines of the blocks, for notifications.
+        let summary = self
+            .text
+            .as_deref()
+            .map(unescape)
+            .filter(|it| !format!("\n{blocks}\n").contains(&format!("\n{it}\n")));
         let attachments = all(self.attachments.iter().flatten(), attachment, "\n")?;
         let [summary, markdown] =
             [summary, self.markdown_text.clone()].map(Option::unwrap_or_default);
@@ -88,14 +92,10 @@ fn attachment(it: &Value) -> Result<String, Refusal> {
         Value::Object(_) => Ok(join([part(&it["title"])?, part(&it["value"])?], ": ")),
         _ => part(it),
     };
-    let body = [
-        linked("title", "title_link")?,
-        get("text")?,
-        all(items(&it["fields"]), field, "\n")?,
-        get("blocks")?,
-    ];
-    let body = join(body, "\n");
-    let body = if body.is_empty() { get("fallback")? } else { body };
+    let fields = all(items(&it["fields"]), field, "\n")?;
+    let (title, body) = (get("title")?, join([get("text")?, fields, get("blocks")?], "\n"));
+    let body = if title.is_empty() && body.is_empty() { get("fallback")? } else { body };
+    let body = join([link(title, &get("title_link")?), body], "\n");
     let (pretext, author) = (get("pretext")?, linked("author_name", "author_link")?);
     let pretext = if pretext == body { String::new() } else { pretext };
     let rest = [get("image_url")?, get("thumb_url")?, get("actions")?, get("footer")?];

@@ -244,8 +244,7 @@ impl<E: Clone> Driver<E> {
                 && !self.is_surely_closed(id, &invitation.body)
                 && !self.blocked.accounts.contains(&it.from)
                 && !self.blocked.nodes.contains(&it.origin)
-                // Nobody would be told when a timeout ends, so those do not count.
-                && !self.keeps_apart(id, it.from, id, base::Stamp::MAX)
+                && !self.keeps_apart(id, it.from, id, self.cx.now.wall)
                 && listed.insert((room, it.from))
         })
     }

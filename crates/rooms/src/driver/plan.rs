@@ -408,6 +408,9 @@ impl<'a, E> Draft<'a, E> {
         }
         if self.room.address.kind != Kind::Direct && self.person(me).role().is_some() {
             self.remove(me, Sanction::Remove, listed, false);
+        } else if self.room.address.kind.is_public() {
+            // They may have come back as a plain member after a removal, which an `undo` could void.
+            self.waive_grants();
         }
         self.presence(false, &self.account.rooms[&self.room.id].after, true);
         Ok(Outcome::Left(self.back_up(None)))

@@ -41,12 +41,13 @@ impl Room {
         (now < end && !self.is_moderator(who)).then_some(end)
     }
 
-    /// Whether it is a community that they have come to, and in which they may not write.
+    /// Whether it is a community in which they are banned, timed out, or present and not approved.
     pub fn silences(&self, who: AccountId, now: Stamp) -> bool {
         self.community().is_some()
             && (self.is_banned(who)
                 || self.timeout(who, now).is_some()
-                || self.presences(who).next().is_some() && self.awaits_approval(who))
+                || self.presences(who).next().is_some_and(|it| it.1.is_in)
+                    && self.awaits_approval(who))
     }
 
     /// The rule that a message breaks while it has this `text`. It was sent so long after its author's last one.

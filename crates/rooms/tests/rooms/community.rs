@@ -522,3 +522,16 @@ fn an_approval_outlasts_the_undo_of_one_of_its_holders_earlier_removals() {
     world.run(5 * SECOND);
     world.say(cy, room, "hello");
 }
+
+#[test]
+fn an_undo_gives_no_role_back_to_one_who_has_returned_as_a_member_and_left() {
+    let (mut world, [ada, bob, cy]) = World::of(["ada", "bob", "cy"]);
+    let (room, link) = found(&mut world, &[ada, bob, cy]);
+    world.act(ada, room, appoint(bob, Role::Owner));
+    world.act(ada, room, appoint(cy, Role::Moderator));
+    world.act(bob, room, remove(cy));
+    world.enter(cy, Request::Join(link));
+    world.act(cy, room, Action::Leave);
+    world.act(ada, room, undo(bob));
+    assert_eq!(room_of(&world, ada, room).member(cy.id), None);
+}

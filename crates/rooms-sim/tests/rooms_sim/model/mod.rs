@@ -14,6 +14,7 @@ use rooms_sim::{Person, Town, text};
 use serde_json::{Value, json};
 use sim::{Node, Settings};
 
+use crate::community::SOON;
 use crate::network;
 
 const STEPS: usize = 60;
@@ -75,8 +76,14 @@ async fn compare(town: &Town, seed: u64) {
             && expiry.is_some_and(|it| it <= step)
             && state.people.iter().zip(run.history.state().people).any(is_back);
         town.sleep(if must_wait { RETENTION / 12 } else { PAUSE }).await;
-        run.look(if step + 1 == STEPS { 0..PEOPLE } else { step % PEOPLE..step % PEOPLE + 1 })
-            .await;
+        let (readers, deadline) = (
+            if step + 1 == STEPS { 0..PEOPLE } else { step % PEOPLE..step % PEOPLE + 1 },
+            town.now() + SOON,
+        );
+        while let Some(difference) = run.look(readers.clone()).await {
+            assert!(town.now() < deadline, "{}\nDIFFERS: {difference}", run.story);
+            town.sleep(PAUSE).await;
+        }
     }
 }
 
@@ -189,14 +196,13 @@ impl Run {
     }
 
     /// Compares all that the founder is shown, and what these people are told of themselves and of the messages.
-    async fn look(&self, readers: std::ops::Range<usize>) {
+    async fn look(&self, readers: std::ops::Range<usize>) -> Option<String> {
         let (state, room) = (self.history.state(), json!({ "room": self.room }));
-        let same = |what: String, found: Value, expected: Value| {
-            assert!(
-                found == expected,
-                "{}\nDIFFERS: {what} is {found}, and in the model {expected}",
-                self.story
-            )
+        let mut difference = None;
+        let mut same = |what: String, found: Value, expected: Value| {
+            if found != expected {
+                difference.get_or_insert(format!("{what} is {found}, and in the model {expected}"));
+            }
         };
         let members = self.people[FOUNDER].call("members", room.clone()).await["members"].take();
         let members = members.as_array().unwrap();
@@ -240,5 +246,6 @@ impl Run {
                 same(format!("p{who}'s page"), json!(found), json!(expected));
             }
         }
+        difference
     }
 }

@@ -243,14 +243,16 @@ impl History {
         match deed {
             Deed::Approve(who) | Deed::Appoint(who, _) => approves.push((who, at)),
             Deed::Entry("approval" | "closed") => {
-                for (who, it) in state.people.iter().enumerate() {
-                    approves.extend(it.approvals.iter().map(|at| (who, *at)));
-                    if state.entry == "open" && (it.is_known || it.is_in) {
-                        // One who is out after a removal is approved only for the time before it.
-                        let joined =
-                            self.0.iter().rposition(|it| it.by == who && it.deed == Deed::Join);
-                        approves
-                            .push((who, if it.is_in { at } else { joined.map_or(0, |it| it + 1) }));
+                for (who, it) in
+                    state.people.iter().enumerate().filter(|it| it.1.is_known || it.1.is_in)
+                {
+                    // One who is out after a removal is approved only for the time before it.
+                    let joined =
+                        self.0.iter().rposition(|it| it.by == who && it.deed == Deed::Join);
+                    let last = if it.is_in { at } else { joined.map_or(0, |it| it + 1) };
+                    match state.entry {
+                        "open" => approves.push((who, last)),
+                        _ => approves.extend(it.approvals.iter().map(|at| (who, last.min(*at)))),
                     }
                 }
             }

@@ -34,7 +34,7 @@ impl Room {
 }
 
 impl<E> Draft<'_, E> {
-    /// Removes `who` by its last record. Returns those whose changes stand only because it spares their grants.
+    /// Removes `who` by its last record. Returns those who lose a role by that, or whose changes it spares.
     pub fn undo_own_changes(
         &mut self,
         who: AccountId,
@@ -46,7 +46,8 @@ impl<E> Draft<'_, E> {
         let all_void = self.roster_after();
         self.records.truncate(start);
 
-        let used = Ids::from_iter(room.records().filter_map(|it| it.body.under));
+        let used =
+            Ids::from_iter(room.roster.valid.iter().filter_map(|id| room.record(*id)?.body.under));
         let is_needed = |grant: &Signed<Change>| {
             appointment(grant).is_some_and(|(to, role)| {
                 to != who
@@ -59,15 +60,26 @@ impl<E> Draft<'_, E> {
         let after = self.roster_after();
 
         let removal = self.records.pop();
-        for (holder, role) in after.holders() {
-            let left = all_void.person(holder).role().unwrap_or(Role::Member);
-            if role > left.max(Role::Link) {
-                self.dismiss(holder, Sanction::Demote(left), &after, messages);
+        let mut relieved = BTreeSet::new();
+        for (&holder, person) in &after.people {
+            // One that has ended needs a demotion too, since what has ended it may yet be undone.
+            let others = all_void.person(holder);
+            let spared =
+                person.ranks().filter(|it| others.fate(it.0).is_none()).map(|it| it.1.role);
+            let Some(lowest) = spared.filter(|it| *it >= Role::Moderator).min() else { continue };
+            if holder != who && self.outrank(holder).is_ok() {
+                // A demotion cannot spare an equal role that somebody else has given.
+                let stays = lowest == Role::Owner && others.role() >= Some(Role::Moderator);
+                let left = if stays { Role::Moderator } else { Role::Member };
+                // What is void now stays so.
+                self.dismiss(holder, Sanction::Demote(left), &room.roster, messages);
+                let is_affected = self.person(holder).role() > Some(left)
+                    || self.changes_of(holder).any(|id| !all_void.valid.contains(&id));
+                relieved.extend(is_affected.then_some(holder));
             }
         }
         self.records.extend(removal);
-        let spared = after.valid.difference(&all_void.valid).filter_map(|id| room.record(*id));
-        spared.map(|it| it.author).filter(|it| *it != who && *it != self.account.id()).collect()
+        relieved
     }
 
     /// What these records change that their author may not expect. Nothing else lists the bans that have ended.
@@ -81,7 +93,7 @@ impl<E> Draft<'_, E> {
         let is_stricter = after.entry() != crate::community::Entry::Open;
         let notes = [
             note(
-                "These had their roles from that account. What they did stands, until you remove them with undo too",
+                "These have lost the roles that they had from that account. What they did stands, until you remove them with undo too",
                 relieved.iter(),
             ),
             note("These are no longer banned", unbanned),

@@ -281,17 +281,17 @@ impl<'a, E> Draft<'a, E> {
     }
 
     /// No record says when somebody first came, so the moderator's node names those who may write now, but for the
-    /// `recent` ones. One who has gone is named for the sake of their messages. Other moderators' approvals are
-    /// repeated, since the rule would outlast an `undo` of those.
+    /// `recent` ones. One who has gone is named for the sake of their messages. Other moderators' approvals of those
+    /// who have come are repeated, since the rule would outlast an `undo` of those.
     fn approve_residents(&mut self, recent: Duration) {
         let (room, community) = (self.room, self.community());
         let is_open = community.entry() == Entry::Open;
-        let mut passes = Ids::from_iter(community.passes());
+        let mut passes = Ids::new();
         for who in room.people() {
             if room.roster.has_member(who) || is_open && self.is_resident(who, recent) {
                 passes.extend(self.stays(who));
-            } else if is_open && room.presences(who).next().is_some() {
-                self.stays(who).for_each(|it| _ = passes.remove(&it));
+            } else if !is_open && room.presences(who).next().is_some() {
+                passes.extend(self.stays(who).filter(|it| community.has_pass(*it)));
             }
         }
         self.give(passes);
