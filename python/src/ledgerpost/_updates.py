@@ -18,7 +18,7 @@ from .types import RoomMessage, Updates
 # A node holds a poll for up to so many seconds.
 LONGEST_WAIT = 8
 # A sibling that was away repeats messages from up to so many microseconds before a `resume`.
-BACKLOG = 16 * 60 * 10**6
+BACKLOG = 17 * 60 * 10**6
 
 
 def follow(route: Route, http: Http, first: Updates) -> Iterator[Updates]:

@@ -14,7 +14,7 @@ const MEMORY: Duration = Duration::from_secs(31 * 24 * 3600);
 /// An upgrade looks at so many of the latest posts.
 const SURVEYED: u32 = 100_000;
 
-/// Returns the latest sample. A file of an earlier release has none, so they are estimated: of the messages that
+/// Returns the latest sample that was taken. A file of an earlier release has none, so they are estimated: of the messages that
 /// are dated within ten minutes, the first to come had done so ten minutes later.
 pub(super) fn prepare(database: &Database) -> Result<Option<(Stamp, Number)>> {
     if database.one("SELECT 1 FROM sqlite_schema WHERE name = 'times'", [], |_| Ok(()))?.is_none() {
@@ -24,7 +24,7 @@ pub(super) fn prepare(database: &Database) -> Result<Option<(Stamp, Number)>> {
             WHERE rowid > (SELECT max(rowid) FROM posts) - ?2 AND shown = 1 AND target IS NULL
                 AND number <= (SELECT max(last) FROM runs) AND published < ?3 GROUP BY 1";
         database.write(sql, (600_000_000, SURVEYED, integer(rooms::MAX_POSITION)))?;
-        database.commit()?;
+        return database.commit().map(|()| None);
     }
     latest(database, Stamp(rooms::MAX_POSITION))
 }
