@@ -20,7 +20,7 @@ That replaced the table `plain_floors`, and gave channels' levels and `unignore`
 
 A join has none, since the node has not read the room by then. Its floor is the time of its entry, and the read mark that it starts with now goes to the siblings at once.
 
-A sibling that learns of any of these takes its cursor back to a minute before, by [the saved times](a-resume-goes-by-saved-times.md). It knows what it has sent itself, as it knows what the others have.
+A sibling that learns of any of these looks again at what it has passed since a minute before, by [the saved times](a-resume-goes-by-saved-times.md), but [only at what the choice concerns](a-second-look-judged-too-much.md). It knows what it has sent itself, as it knows what the others have.
 
 ## What it must know first
 

@@ -274,10 +274,16 @@ impl Account {
         self.cutoffs.get(&silence)
     }
 
-    /// The times of its joins and its cutoffs, by the clocks of the nodes that took them.
-    pub fn widenings(&self) -> impl Iterator<Item = Stamp> {
-        let joins = self.rooms.keys().map(|it| self.entered_at(*it));
-        joins.chain(self.cutoffs.values().map(|it| it.at))
+    /// The times of its joins, each with its room, and of its cutoffs, by the clocks of the nodes that took them.
+    pub fn widenings(&self) -> impl Iterator<Item = (Stamp, Option<RoomId>)> {
+        let joins = self.rooms.keys().map(|it| (self.entered_at(*it), Some(*it)));
+        joins.chain(self.cutoffs.values().map(|it| (it.at, None)))
+    }
+
+    /// When the channel got a level of its own, if it has one.
+    pub fn level_chosen_at(&self, room: RoomId, channel: ChannelId) -> Option<Stamp> {
+        let key = level_key(room, channel);
+        self.levels.contains_key(&key).then(|| self.changed_at(Subject::Level(key)))
     }
 
     /// Whether a level under this key is for one of its rooms.

@@ -124,13 +124,18 @@ impl Account {
     }
 
     /// By the clock of the node that did it.
-    pub(crate) fn renamed_at(&self) -> Stamp {
-        Stamp(self.version(Subject::Name).number)
+    pub(crate) fn changed_at(&self, subject: Subject) -> Stamp {
+        Stamp(self.version(subject).number)
     }
 
-    /// The same for its last join of a room on its list. Unlike [`Joined::at`], a direct room has one too.
+    pub(crate) fn renamed_at(&self) -> Stamp {
+        self.changed_at(Subject::Name)
+    }
+
+    /// The time of its join of a room on its list. Unlike [`Joined::at`], a direct room has one too.
     pub fn entered_at(&self, room: RoomId) -> Stamp {
-        Stamp(self.version(Subject::Room(room)).number)
+        let at = self.rooms.get(&room).map(|it| it.at).filter(|it| *it > Stamp(0));
+        at.unwrap_or_else(|| self.changed_at(Subject::Room(room)))
     }
 
     /// An entry that every other outranks, if the account knows of none.

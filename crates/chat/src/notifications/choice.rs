@@ -33,9 +33,19 @@ pub struct Progress {
     /// The time of the account's latest [widening](Account::widenings) as the cursor last moved.
     #[serde(default)]
     heeded: Option<Stamp>,
+    #[serde(default)]
+    second_look: Option<SecondLook>,
     /// The notification that was tried last, and how often it has failed.
     pub tried: Option<Id<16>>,
     pub failures: u32,
+}
+
+/// What it has passed, and looks at again for the cutoffs from after a time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct SecondLook {
+    from: Number,
+    through: Number,
+    after: Stamp,
 }
 
 /// What a look has come to.
@@ -60,7 +70,8 @@ impl Progress {
             heeded: model
                 .driver
                 .account(account)
-                .map(|it| it.widenings().max().unwrap_or_default()),
+                .map(|it| it.widenings().map(|it| it.0).max().unwrap_or_default()),
+            second_look: None,
             tried: None,
             failures: 0,
         }
@@ -80,18 +91,27 @@ impl Progress {
         })
     }
 
-    /// Goes back over what it has passed before it knew that the account had asked for more through a sibling.
+    /// Goes back over what it has passed before it knew that the account had asked for that through a sibling.
     pub(super) fn heed(&mut self, model: &Model, id: AccountId) -> Result<()> {
         let Some((account, shared)) =
             model.driver.account(id).zip(cutoffs::shared_since(model, id))
         else {
             return Ok(());
         };
-        let new = || account.widenings().filter(|it| Some(*it) > self.heeded);
-        if let Some(first) = new().min().filter(|_| self.heeded.is_some()) {
-            self.cursor = self.cursor.min(cutoffs::cursor_before(model, first, shared)?);
+        let (heeded, cursor) = (self.heeded, self.cursor);
+        for (at, joined) in account.widenings().filter(|it| Some(it.0) > heeded) {
+            self.heeded = self.heeded.max(Some(at));
+            let Some(after) = heeded else { continue };
+            let from = cutoffs::cursor_before(model, at, shared)?;
+            if let Some(room) = joined {
+                self.passed.entry(room).and_modify(|it| *it = from.min(*it)).or_insert(from);
+            } else {
+                let look =
+                    self.second_look.get_or_insert(SecondLook { from, through: cursor, after });
+                (look.from, look.through) = (look.from.min(from), cursor);
+            }
         }
-        self.heeded = new().max().or(self.heeded).or(Some(Stamp(0)));
+        self.heeded.get_or_insert(Stamp(0));
         Ok(())
     }
 }
@@ -169,35 +189,45 @@ impl Notifier {
         if let Some(invitation) = self.next_invitation(view, cutoff, progress) {
             return Ok(Some(Found::Notification(invitation.into())));
         }
-        let (Progress { cursor, passed, .. }, account) = (progress, view.account());
+        let (Progress { cursor, passed, second_look, .. }, account) = (progress, view.account());
+        let judge = |kept: &Kept| self.notification(view, cutoff, kept);
         let stale = self.ages.stale.min(through);
         *cursor = stale.max(*cursor);
         let is_heard =
             |room: &RoomId| account.rooms.contains_key(room) && account.level(*room) != Level::None;
         let is_open = |room: &RoomId| view.driver.room(view.asker.account, *room).is_ok();
+        second_look.take_if(|it| it.from >= it.through);
+        if let Some(SecondLook { from, through, after }) = second_look {
+            let rooms = Vec::from_iter(view.rooms().filter(is_heard).filter(is_open));
+            let judge = |kept: &Kept| match cutoffs::follows_choice(view, kept, *after)? {
+                true => judge(kept),
+                false => Ok(None),
+            };
+            return self.next_message(view, judge, &rooms, from, *through);
+        }
         passed.retain(|room, from| is_heard(room) && from < cursor);
         if let Some((room, from)) = passed.iter_mut().find(|it| is_open(it.0)) {
             *from = stale.max(*from);
-            return self.next_message(view, cutoff, &[*room], from, *cursor);
+            return self.next_message(view, judge, &[*room], from, *cursor);
         }
         let has_news = |room: &RoomId| view.timeline.room(*room).number > *cursor;
         let (open, closed): (Vec<_>, _) =
             view.rooms().filter(has_news).filter(is_heard).partition(is_open);
         closed.into_iter().for_each(|room| _ = passed.entry(room).or_insert(*cursor));
-        self.next_message(view, cutoff, &open, cursor, through)
+        self.next_message(view, judge, &open, cursor, through)
     }
 
     fn next_message(
         &self,
         view: View,
-        cutoff: Option<&Cutoff>,
+        judge: impl Fn(&Kept) -> Result<Option<Found>>,
         rooms: &[RoomId],
         cursor: &mut Number,
         through: Number,
     ) -> Result<Option<Found>> {
         let (posts, end) = view.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
         for (number, room, row) in posts {
-            match self.notification(view, cutoff, &view.timeline.row(room, row)?)? {
+            match judge(&view.timeline.row(room, row)?)? {
                 Some(Found::Doubt(_)) if self.doubts.is_sure(room, number) => {}
                 Some(found) => {
                     *cursor = number;
@@ -276,11 +306,11 @@ impl Notifier {
             return Ok(None);
         }
         let message = view.message(kept)?;
-        let wants_all = level == Level::All && !cutoffs::was_silent(view, kept, channel, false)?;
+        let wants_all = level == Level::All && !cutoffs::was_silent(view, kept, false)?;
         let text = message.text.as_deref().unwrap_or_default();
         let is_due = message.folded.is_none() && (message.mentions_me || wants_all);
         if !(is_due || wants_all || view.may_be_called(kept, text))
-            || !wants_all && cutoffs::was_silent(view, kept, channel, true)?
+            || !wants_all && cutoffs::was_silent(view, kept, true)?
             || cutoff.map_or(Ok(false), |it| cutoffs::precedes(view, kept, it))?
         {
             return Ok(None);

@@ -1,7 +1,7 @@
 //! Where notifications begin after a subscription, a join, a louder level or the end of an `ignore`.
 //!
 //! A sibling learns of such a choice late. It may by then have passed messages that followed the choice, or still lack
-//! some that came before it. So it looks at the last ones again, and the choice's [`Cutoff`] says which were before.
+//! some that came before it. So it looks again at those that the choice concerns, and the choice's [`Cutoff`] says which were before.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use anyhow::Result;
 use base::Stamp;
 use chat_store::timeline::Kept;
 use push::MAX_AGE;
-use rooms::{AccountId, ChannelId, Cutoff, Number, RecordId, RoomId, Silence};
+use rooms::{AccountId, Cutoff, Number, RecordId, RoomId, Silence};
 
 use crate::model::Model;
 use crate::view::View;
@@ -48,19 +48,39 @@ pub(super) fn precedes(view: View, kept: &Kept, cutoff: &Cutoff) -> Result<bool>
     Ok(kept.message.published <= cutoff.since || ids.any(|it| cutoff.names(it)))
 }
 
-/// Whether a level or an `ignore` has kept the message from notifying as it came.
-pub(super) fn was_silent(
-    view: View,
+/// The cutoffs of the levels and the `ignore` that may have kept the message from notifying.
+fn governing<'a>(
+    view: View<'a>,
     kept: &Kept,
-    channel: ChannelId,
     is_mention: bool,
-) -> Result<bool> {
-    let parts = [None, Some(channel)];
-    let plain = parts.map(|it| Silence::Plain(kept.room, it)).into_iter().filter(|_| !is_mention);
-    let muted = parts.map(|it| Silence::Muted(kept.room, it));
-    let all = plain.chain(muted).chain([Silence::Ignored(kept.message.post.author)]);
-    all.filter_map(|it| view.account().cutoff(it))
+) -> impl Iterator<Item = &'a Cutoff> {
+    let (account, room, channel) = (view.account(), kept.room, view.channel_of(kept));
+    // The room's `mentions` has not held for a channel that had a level of its own.
+    let own_since = account.level_chosen_at(room, channel);
+    let inherited = account.cutoff(Silence::Plain(room, None));
+    let plain = [
+        inherited.filter(|it| own_since.is_none_or(|own| own > it.at)),
+        account.cutoff(Silence::Plain(room, Some(channel))),
+    ];
+    let whole = [
+        Silence::Muted(room, None),
+        Silence::Muted(room, Some(channel)),
+        Silence::Ignored(kept.message.post.author),
+    ];
+    let plain = plain.into_iter().filter(move |_| !is_mention);
+    plain.chain(whole.map(|it| account.cutoff(it))).flatten()
+}
+
+/// Whether a level or an `ignore` has kept the message from notifying as it came.
+pub(super) fn was_silent(view: View, kept: &Kept, is_mention: bool) -> Result<bool> {
+    governing(view, kept, is_mention)
         .try_fold(false, |found, it| Ok(found || precedes(view, kept, it)?))
+}
+
+/// Whether the message follows a choice that concerns it, and that was made after that time.
+pub(super) fn follows_choice(view: View, kept: &Kept, after: Stamp) -> Result<bool> {
+    let mut later = governing(view, kept, false).filter(|it| it.at > after);
+    later.try_fold(false, |found, it| Ok(found || !precedes(view, kept, it)?))
 }
 
 /// If siblings serve the account too: the time from which this node can tell what all of them have sent.
