@@ -10,6 +10,8 @@
 
 Dropping by `sent_at` would have needed no request, but loses the messages of a slow clock.
 
+**That was incomplete,** as another model tester showed. One throttled call ended the read, which is now retried (`throttled_follow_repeats_after_a_move`). `room tail` knew nothing from before its start, nor of edits, and dropped repeats only with `rebuilt` (`tail_prints_old_messages_after_a_move`).
+
 **Cost.** Two more calls at the start, and two minutes of messages in the quota.
 
-**Left.** Messages from before the start are still given, with `rebuilt`, if that first read fails, if the siblings are added later, or if a restarted sibling repeats more than the first would have.
+**Left.** Messages from before the start are still given, with `rebuilt`, if that first read fails for 30 s, if the siblings are added later, or if a restarted sibling repeats more than the first would have.

@@ -9,3 +9,5 @@
 **Test.** `python_calls_a_spent_quota_unconfirmed`.
 
 I first meant to mark the refusal of each record. That would have called a change unsent whose first record was stored.
+
+**That check brought a bug,** which another model tester found (`spent_quota_refuses_a_stored_retry`). It refused the retry of the very message that had spent the quota. A send with a key is now judged at its record, which is called unsent if it is that key's first try.

@@ -15,3 +15,5 @@
 | A file of an outage landed after later text | Files and texts had queues of their own | Each waits for the other's earlier ones. A text still passes a file that is seen to be on its way | `files` |
 | A full browser could not load the page | A failed `Cache.put` took the node's answer with it | The worker serves without its cache | `full_browser_cannot_load_page` |
 | The console's *Given* was bytes sent, and 54 refusals stood beside none | The ledger's words for other things, and two counts under one name | *Sent* and *Received*, in `status` too. The total is split by cause | `console` |
+
+**The order of files and texts brought a bug,** which another model tester found (`slow_room_holds_other_rooms`). All rooms' files shared one queue, so one that waited behind a text in slow mode held up every room's files, and their texts. Each room now has its own queue.

@@ -602,6 +602,8 @@ impl Call {
     pub(super) fn publishes(&self) -> bool {
         use Call::*;
         match self {
+            // It may be the retry of one that is stored.
+            Send { key: Some(_), .. } | SendFile(Attachment { key: Some(_), .. }) => false,
             Create { .. } | CreateCommunity { .. } | Direct { .. } => true,
             Join { .. } | Accept { .. } => true,
             Leave { .. } | Typing { .. } | MarkRead { .. } | Notify { .. } => false,

@@ -9,10 +9,10 @@ from itertools import chain
 import msgspec
 
 from ._http import Http
-from ._retries import backoff
-from ._route import Route
+from ._retries import PATIENCE, Effect, backoff, retry
+from ._route import Route, Try
 from ._seen import Seen
-from .errors import LedgerpostError, TemporaryError
+from .errors import Invalid, LedgerpostError, TemporaryError
 from .types import RoomMessage, Updates
 
 # A node holds a poll for up to so many seconds.
@@ -27,20 +27,28 @@ def follow(route: Route, http: Http, first: Updates) -> Iterator[Updates]:
 
 
 def _earlier(route: Route, http: Http, first: Updates) -> list[RoomMessage]:
-    """The messages from before `first` that a sibling would repeat, as far as `http` tells at the first try."""
+    """The messages from before `first` that a sibling would repeat, unless `http` fails meanwhile."""
+
+    def ask(start: dict[str, int]) -> Updates:
+        def attempt(node: Http, _: Try) -> Updates:
+            if node is not http:
+                raise Invalid("a sibling has taken over")
+            return http.request(Updates, "chat/updates", msgspec.json.encode(start))
+
+        return retry(route, attempt, PATIENCE, Effect.NONE)
 
     def messages(start: dict[str, int]) -> Iterator[RoomMessage]:
         while start:
-            page = route.watch(http, partial(http.request, Updates, "chat/updates", msgspec.json.encode(start)))
+            page = ask(start)
             yield from page.messages
             start = {"after": page.cursor} if page.more else {}
 
     try:
-        resume = first.resume or route.watch(http, partial(http.request, Updates, "chat/updates", b"{}")).resume
+        resume = first.resume or ask({}).resume
         recent = list(messages({"resume": resume - BACKLOG} if resume else {}))
         # This comes last, so that it has all of those that are news.
         news = {it.id for it in chain(first.messages, messages({"after": first.cursor}))}
-    except TemporaryError:
+    except (Invalid, TemporaryError):
         return []
     return [it for it in recent if it.id not in news]
 

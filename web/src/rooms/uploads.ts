@@ -22,8 +22,8 @@ interface Upload extends Place {
 
 export class Uploads {
   private readonly all = new Set<Upload>();
-  /** They go one at a time, and so keep their order. */
-  private last = Promise.resolve();
+  /** By room. There they go one at a time, and so keep their order. */
+  private readonly last = new Map<string, Promise<void>>();
 
   constructor(private readonly account: Account) {}
 
@@ -44,15 +44,18 @@ export class Uploads {
   private enqueue(upload: Upload): void {
     upload.problem = undefined;
     const earlierTexts = this.account.outbox(upload.room).last;
-    upload.end = this.last = this.last.then(() => this.send(upload, earlierTexts));
+    const earlierFiles = this.last.get(upload.room) ?? Promise.resolve();
+    upload.end = earlierFiles.then(() => this.send(upload, earlierTexts));
+    this.last.set(upload.room, upload.end);
     this.account.changed();
   }
 
-  /** A text may pass the files that are seen to be on their way. It waits for the others, as in an outage. */
+  /** A text may pass a room's files while they are seen to be on their way. Otherwise it waits, as in an outage. */
   heldUpIn(room: string): Promise<unknown> {
-    const { problem } = this.account;
-    const held = [...this.all].filter((it) => it.room === room && (problem ?? it.done === 0));
-    const cancel = ({ stop }: Upload) => new Promise((done) => (stop.signal.onabort = done));
+    const open = [...this.all].filter((it) => it.room === room && !it.problem);
+    const held = !this.account.problem && open.some(({ done }) => done > 0) ? [] : open;
+    const cancel = ({ stop }: Upload) =>
+      new Promise((done) => stop.signal.addEventListener("abort", done));
     return Promise.all(held.map((it) => Promise.race([it.end, cancel(it)])));
   }
 

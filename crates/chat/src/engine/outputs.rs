@@ -172,6 +172,8 @@ fn publish(
     match (accounts.user(payer).ok_or_else(gone).and_then(publish), keyed, first_try) {
         (Ok(at), Some((room, id)), None) => timeline.note_try(room, id, at)?,
         (Ok(_), ..) => {}
+        // No try at this message has left.
+        (Err(refusal), Some(_), None) => driver.on_published(ticket, Err(refusal.unsent())),
         (Err(refusal), ..) => driver.on_published(ticket, Err(refusal)),
     }
     Ok(())

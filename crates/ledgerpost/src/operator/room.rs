@@ -138,6 +138,8 @@ struct Printed([HashMap<String, [u8; 16]>; 2]);
 
 impl Printed {
     const HALF: usize = 100_000;
+    /// A sibling that was away repeats messages from up to so long before a `resume`.
+    const BACKLOG: Duration = Duration::from_secs(16 * 60);
 
     /// Returns whether it is new, or has another text.
     fn add(&mut self, message: &chat::answer::Message) -> bool {
@@ -151,6 +153,22 @@ impl Printed {
         before != Some(text)
     }
 
+    /// Counts as printed all that a sibling would repeat from before now. Returns the last answer.
+    async fn skip(&mut self, endpoint: &Endpoint, resume: u64) -> Result<Updates> {
+        let resume = Some(resume.saturating_sub(Self::BACKLOG.as_micros() as u64));
+        let mut call = Call::Updates { after: None, resume, wait: false };
+        let mut earlier = Self::default();
+        loop {
+            let page: Updates = endpoint.chat(&call).await?;
+            page.messages.iter().for_each(|it| _ = earlier.add(it));
+            if !page.more {
+                *self = earlier;
+                return Ok(page);
+            }
+            call = Call::Updates { after: Some(page.cursor), resume: None, wait: false };
+        }
+    }
+
     fn forget(&mut self, id: &str) -> Option<[u8; 16]> {
         self.0.iter_mut().find_map(|it| it.remove(id))
     }
@@ -162,6 +180,12 @@ async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
     loop {
         match endpoint.chat::<Updates>(&Call::Updates { after, resume: None, wait: true }).await {
             Ok(mut updates) => {
+                if let Some(resume) = updates.resume.filter(|_| after.is_none() && !format.json) {
+                    updates.cursor = printed
+                        .skip(&endpoint, resume)
+                        .await
+                        .map_or(updates.cursor, |it| it.cursor);
+                }
                 if after.replace(updates.cursor).is_none() || std::mem::take(&mut is_held_up) {
                     eprintln!("Live.");
                 }
@@ -173,7 +197,8 @@ async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {
                         for it in updates.messages.extract_if(.., |it| it.replaces.is_some()) {
                             updates.deleted.retain(|old| Some(old.id) != it.replaces);
                         }
-                        updates.messages.retain(|it| printed.add(it) || !updates.rebuilt);
+                        updates.messages.retain(|it| printed.add(it));
+                        updates.edited.retain(|it| printed.add(it));
                         for it in &updates.deleted {
                             printed.forget(&it.id.to_string());
                         }
