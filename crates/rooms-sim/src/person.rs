@@ -36,6 +36,11 @@ impl Person {
     pub async fn try_once(&self, name: &str, mut fields: Value) -> Result<Value, Refusal> {
         fields["type"] = name.into();
         let call: Call = serde_json::from_value(fields).expect("a script's calls are well formed");
+        self.ask(call).await
+    }
+
+    /// The same, also for the calls that JSON cannot make.
+    pub async fn ask(&self, call: Call) -> Result<Value, Refusal> {
         let errand = Errand::new(Some(self.user.clone()), call, None);
         let mut answer = self.town.machine(self.node).ask(errand);
         let deadline = self.town.now() + DEADLINE;

@@ -154,6 +154,7 @@ impl Unread {
     /// A join awaits the read with this number.
     pub fn begin_entry(&mut self, account: AccountId, room: RoomId, read: u64) {
         self.entries.insert((room, account), Some(read));
+        self.backlogs.insert((room, account));
     }
 
     /// That join is answered.
@@ -178,7 +179,10 @@ impl Unread {
         self.close_entries(model);
         self.backlogs.retain(|&(room, account)| {
             model.messages.timeline.extend_backlog(room, account);
-            model.driver.is_catching_up(room) || model.messages.is_placing(room)
+            // A stream can be late and not know it, which only a join's own read shows.
+            self.entries.get(&(room, account)).is_some_and(Option::is_some)
+                || model.driver.is_catching_up(room)
+                || model.messages.is_placing(room)
         });
     }
 

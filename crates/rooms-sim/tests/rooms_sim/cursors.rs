@@ -1,7 +1,9 @@
 //! What cursors and read marks say to those who come and go, and after lost files.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use chat::{Call, Login};
 use client::Code;
 use futures_util::future::{join, join_all};
 use rooms_sim::{Failure, File, Person, Town, code, each, text};
@@ -399,5 +401,24 @@ fn marks_that_share_a_sync_all_outlast_a_power_cut_that_follows_their_answers() 
             bob.texts(&room).await;
             assert_eq!(counts(&bob).await, [0, 0]);
         }
+    });
+}
+
+#[test]
+fn what_a_late_stream_owed_before_a_rejoin_is_no_live_line() {
+    Town::run(network(), async |town| {
+        let (ada, bob, room) = town.pair("public").await;
+        let login = Arc::new(Login { at: base::Stamp(0), rooms: [].into() });
+        ada.call("remove", json!({ "room": room, "who": bob.id().await })).await;
+        town.eventually(Value::Null, async || bob.me().await["rooms"][0]["role"].take()).await;
+        let after = serde_json::from_value(bob.me().await["cursor"].take()).unwrap();
+        town.stall_streams(bob.node, true);
+        ada.say(&room, "absent").await;
+        bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+        town.stall_streams(bob.node, false);
+        ada.say(&room, "back").await;
+        bob.sees(&room, &["absent", "back"]).await;
+        let live = bob.ask(Call::LiveUpdates { after, login, unfinished: None, wait: false }).await;
+        assert_eq!(each(&live.unwrap()["messages"], "text"), ["back"]);
     });
 }
