@@ -99,11 +99,21 @@ class Node(Api):
             path.unlink(missing_ok=True)
 
     def kill(self) -> None:
-        """Also a run of `cluster up`, for whose end this script cannot wait. So it pauses."""
+        """Also a run of `cluster up`, which is no child of this script."""
         os.kill(self.pid, signal.SIGKILL)
         if self.process:
             self.process.wait()
+        else:
+            within(10, self.has_ended)
         time.sleep(0.3)
+
+    def has_ended(self) -> bool:
+        """Until then it has its ports and its lock, and a large node on a busy machine takes a while."""
+        try:
+            threads = list(Path(f"/proc/{self.pid}/task").iterdir())
+            return all(") Z " in (it / "stat").read_text() for it in threads)
+        except OSError:
+            return not Path(f"/proc/{self.pid}").exists()
 
     def restart(self, env: Mapping[str, str] | None = None, between: Callable[[], object] = lambda: None) -> None:
         self.kill()
