@@ -14,4 +14,6 @@
 
 **What is left.** The accounts' keys are derived in one turn at that start, which took 1.5 s for 20,000.
 
+**The case** keeps its data in memory now, since its set-up makes 40,000 commits. In one run of five its node did not start again, and its log was not kept. The likely cause is that the killed one still had the folder's lock 0.3 s later. A kill now waits for the end, and five more runs passed.
+
 **Tests.** `a_member_who_comes_to_a_node_costs_no_pass_…` and `presences_that_are_all_due_at_once_…`.
