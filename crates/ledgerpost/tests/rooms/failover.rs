@@ -27,6 +27,9 @@ async fn a_user_goes_on(fault: impl FnOnce(&mut Cluster)) {
     let updates: Value = rooms.chat(&json!({ "type": "updates" })).await.unwrap();
 
     fault(&mut cluster);
+    // A process goes on until one of its threads gets the CPU to take the signal.
+    let (node, second) = (first.endpoint(), std::time::Duration::from_secs(1));
+    while let Ok(Ok(())) = tokio::time::timeout(second, node.health()).await {}
     let other = Client::connect(cluster.nodes()[0].endpoint()).await.unwrap().retry_for(PATIENCE);
     other.publish("lobby", "theirs").await.unwrap();
     assert_eq!(stream.next().await.unwrap().payload, b"theirs");
