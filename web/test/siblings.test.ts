@@ -132,6 +132,7 @@ test("while the first is down, tokens and links get true answers, and new links 
     const reset = ["user", "reset", name, "--json", "--config", second.config];
     const { code } = JSON.parse(execFileSync(BINARY, reset).toString()) as { code: string };
     await page.getByRole("alert").getByText("revoked").waitFor();
+    assert(!(await page.evaluate(() => JSON.stringify(sessionStorage))).includes(user.token));
     await page.goto("about:blank");
     await page.goto(`${first.url}/#token=mistyped`);
     await page.getByRole("alert").getByText("unknown or revoked").waitFor();

@@ -23,6 +23,8 @@ export class Route {
   private readonly watchers = new Set<() => void>();
   private timer?: ReturnType<typeof setInterval>;
   private reviewing?: Promise<void>;
+  /** Of the present node, at the last review. */
+  private fitness = NONE;
 
   private constructor(private readonly given: Endpoint) {
     this.url = this.first = String(given.url);
@@ -40,6 +42,11 @@ export class Route {
 
   private get siblings(): string[] {
     return [...new Set([this.url, ...this.others])].filter((it) => it !== this.first).sort();
+  }
+
+  /** Whether a refusal of the token may be that of a node which has merely lost its users. */
+  get doubtsRefusal(): boolean {
+    return this.siblings.length > 0 && this.fitness !== REFUSES_TOKEN;
   }
 
   /** Takes the siblings that the present node has named. */
@@ -93,7 +100,7 @@ export class Route {
     await Promise.all([own, ...others.map(probe)]);
     [patience, headStart].forEach(clearTimeout);
     // Of equals it takes the first, which is its own.
-    [this.url] = [...found].reduce((best, it) => (it[1] > best[1] ? it : best));
+    [this.url, this.fitness] = [...found].reduce((best, it) => (it[1] > best[1] ? it : best));
     if (this.url === from) return;
     this.others = [...this.others, from];
     this.watchers.forEach((onMove) => onMove());

@@ -2,6 +2,7 @@
 
 import { call } from "../client/http.ts";
 import type { Endpoint } from "../client/index.ts";
+import { Route } from "../client/route.ts";
 import { HOME, store } from "./session.ts";
 import { startWorker } from "./worker.ts";
 
@@ -9,6 +10,8 @@ const KEY = `ledgerpost.siblings ${HOME.pathname}`;
 /** The siblings for which this tab has loaded again. */
 const RELOADED = `ledgerpost.reloaded ${HOME.pathname}`;
 const HEALTH_MS = 3000;
+
+let latest: Endpoint | undefined;
 
 const kept = () => localStorage.getItem(KEY)?.split(" ").filter(Boolean) ?? [];
 
@@ -33,10 +36,15 @@ export function withSiblings(endpoint: Endpoint): Endpoint {
     store(KEY, urls.join(" "));
     keepPage();
   };
-  if (siblings.length > 0) keepPage();
+  // A copy is not replaced here, since the node may have been wiped.
+  if (siblings.length > 0 && isSecureContext)
+    void caches.match(HOME).then((copy) => copy ?? keepPage(), keepPage);
   addEventListener("securitypolicyviolation", renewPolicy);
-  return { ...endpoint, siblings, onSiblings };
+  return (latest = { ...endpoint, siblings, onSiblings });
 }
+
+/** Whether the token that has just been refused may still work on a sibling. */
+export const doubtsRefusal = () => !!latest && Route.of(latest).doubtsRefusal;
 
 /** A page may call only the siblings that its node had as it loaded. The worker's copy has the latest. */
 function renewPolicy({ blockedURI }: SecurityPolicyViolationEvent): void {

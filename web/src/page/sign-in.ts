@@ -6,6 +6,7 @@ import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
 import { endPush } from "./push.ts";
 import { closePage, HOME, isSignedIn, SIGN_OUTS, store } from "./session.ts";
+import { doubtsRefusal } from "./siblings.ts";
 import { closeVault, lockVaults, lossAtSignOut } from "./vault.ts";
 
 /** The two pages take different tokens, so each keeps its own. */
@@ -82,7 +83,7 @@ export function offerToken(token: string, remember: boolean): void {
  * nobody was asked, so another account's tabs lose nothing. Returns whether it was remembered.
  */
 function forgetIfRevoked(token: string, error: unknown): boolean {
-  if (!hasCode(error, "unauthorized")) return false;
+  if (!hasCode(error, "unauthorized") || doubtsRefusal()) return false;
   const wasRemembered = localStorage.getItem(KEY) === token;
   for (const storage of [localStorage, sessionStorage]) {
     const keys = PAGES.map(tokenKey).filter((key) => storage.getItem(key) === token);
@@ -95,7 +96,7 @@ function forgetIfRevoked(token: string, error: unknown): boolean {
 /** The same for a page that is open, which then leaves nothing on the screen, and asks for a token. */
 export function signOutIfRevoked(token: string, error: unknown, hasUnsent = () => false): void {
   if (!hasCode(error, "unauthorized") || !isSignedIn()) return;
-  const why = error.message + (hasUnsent() ? DISCARDED : "");
+  const why = error.message + (hasUnsent() && !doubtsRefusal() ? DISCARDED : "");
   forgetIfRevoked(token, error);
   endSession();
   sessionStorage.setItem(ENDED, why);
