@@ -343,6 +343,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The Python client speaks HTTP, and the npm package builds the page's own source](clients-as-packages.md)
 - [Four smaller wrong answers in the clients](four-leads-in-the-clients.md)
 - [Only a node's answer is final, and a file is named once it is whole](proxies-and-half-files.md)
+- [One rule for moving among siblings](one-rule-for-moving.md)
 
 ## Rooms
 
@@ -378,6 +379,12 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A message that looks folded waits for a read of the log](a-message-waits-for-the-log-that-allows-it.md)
 - [A confirmed read mark outlasts `rooms.db` (K20)](a-read-mark-outlasts-the-timeline.md)
 - [Siblings derive a user's next seed (K21)](siblings-derive-the-next-seed.md)
+- [A choice has a cutoff, and a sibling reads before it notifies](a-choice-has-a-cutoff.md)
+- [A piece gives its offset](a-piece-gives-its-offset.md)
+- [A resume goes by the times that the timeline has saved](a-resume-goes-by-saved-times.md)
+- [An account's calls in a room queue behind one that waits for a read](an-accounts-calls-queue-behind-a-read.md)
+- [In a community, an undo spares what its target's appointees did](an-undo-spares-its-targets-appointees.md)
+- [A room's members share its counts](counts-that-members-share.md)
 
 ## IRC
 
@@ -443,6 +450,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Fixes that were taken back, and applied again one at a time](fixes-that-wait-on-a-branch.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
+- [The siblings' check refused a right answer](a-check-that-refused-a-right-answer.md)
 
 ## Bugs
 
@@ -795,6 +803,86 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A key that was sent twice at once came 9 s late](tries-that-meet-share-an-answer.md)
 - [Two siblings with one URL are warned of](two-siblings-with-one-url.md)
 - [Two tabs doubled a message, and a discarded one was sent](two-tabs-and-a-discarded-message.md)
+- [A ban is judged alone](a-ban-is-judged-alone.md)
+- [A bot answered old messages again after a move](a-bot-answered-old-messages-after-a-move.md)
+- [A change of entry did not say whom it left to write (W4, W5)](a-change-of-entry-said-nothing.md)
+- [A declined request came back after a restart](a-declined-request-came-back.md)
+- [A file that did not fit spent its reader's quota](a-download-spent-the-quota.md)
+- [A failover lost the reader's place and marks](a-failover-lost-the-readers-place.md)
+- [A former moderator stayed approved after his removal](a-former-moderator-outlasted-his-removal.md)
+- [A full account could not move](a-full-account-could-not-move.md)
+- [A hook dropped a text that was part of a block's word](a-hook-dropped-a-text-inside-a-word.md)
+- [A hook dropped most of a Slack message (N84)](a-hook-dropped-slacks-fields.md)
+- [A hook refused raw line breaks (N106)](a-hook-refused-line-breaks.md)
+- [A publish without a key passed one with a key](a-key-holds-all-her-connections.md)
+- [A key serves the sends that waited for it](a-key-serves-the-sends-that-waited.md)
+- [A late stream made a message from an absence live in IRC](a-late-stream-made-an-absence-live.md)
+- [A level that named its channel undid a later one](a-level-by-name-undid-a-later-one.md)
+- [A long purge holds up no other room](a-long-purge-holds-up-no-other-room.md)
+- [A louder room dropped a channel's notification](a-louder-room-dropped-a-channels-notification.md)
+- [A paused sibling dropped marks (N63)](a-paused-sibling-dropped-marks.md)
+- [A rebuilt node signed the page out](a-rebuilt-node-signed-the-page-out.md)
+- [An import of one's own export made a sibling drop the account (N64)](a-reimport-made-a-sibling-drop-the-account.md)
+- [A removed sibling looked healthy](a-removed-sibling-looked-healthy.md)
+- [A reset could open a namesake's account](a-reset-could-open-a-namesakes-account.md)
+- [A reset in an outage gave no code](a-reset-in-an-outage-gave-no-code.md)
+- [A restart kept read marks from siblings (N62)](a-restart-kept-marks-from-siblings.md)
+- [A restart got an upload refused that fitted](a-restart-refused-an-upload-that-fits.md)
+- [A restarted sibling skipped edits at a resume (N53)](a-restarted-sibling-skipped-edits.md)
+- [A restore forgot the bill](a-restore-forgot-the-bill.md)
+- [A resume dropped the edit of an older message (N54)](a-resume-dropped-an-older-messages-edit.md)
+- [A resume missed a deletion (N52)](a-resume-missed-a-deletion.md)
+- [A retry followed its channel's name](a-retry-followed-its-channels-name.md)
+- [A retry repeated its message's edit](a-retry-repeated-an-edit.md)
+- [A return to a dropped room says `rebuilt` (N85)](a-return-to-a-dropped-room-says-rebuilt.md)
+- [A returning sibling notified of its backlog (N58)](a-returning-sibling-notified-of-its-backlog.md)
+- [A returning sibling notified of the ignored (N57)](a-returning-sibling-notified-of-the-ignored.md)
+- [A revoked node's copies hid edits from newcomers (N86)](a-revoked-carrier-hid-edits.md)
+- [A revoked page kept its conversations on the screen](a-revoked-page-kept-its-screen.md)
+- [A room's mark passed what was hidden](a-rooms-mark-passed-what-was-hidden.md)
+- [A rule of entry adopted a rogue's guests](a-rule-adopted-a-rogues-guests.md)
+- [A kill during a scrub stopped all rooms](a-scrub-left-pages-behind.md)
+- [A second look judged too much](a-second-look-judged-too-much.md)
+- [A file that was sent again spent its sender's quota](a-second-upload-spent-the-quota.md)
+- [A sibling showed a spent invitation (N65)](a-sibling-showed-a-spent-invitation.md)
+- [A sibling's death lost the first notifications (N59)](a-siblings-death-lost-first-notifications.md)
+- [`room sign-up` hid a failed join, and ignored its link's node](a-sign-up-hid-its-join-and-ignored-its-link.md)
+- [A slow clock made a room's history live in IRC](a-slow-clock-made-history-live.md)
+- [A slow clock notified of a talk that had been read](a-slow-clock-notified-of-a-read-talk.md)
+- [A spent quota was called unconfirmed](a-spent-quota-was-called-unconfirmed.md)
+- [A thread refused sends without its first message (N87, N88)](a-thread-needed-its-first-message.md)
+- [A thread's unread page ignored its channel's mark (N97)](a-threads-page-ignored-its-channels-mark.md)
+- [A visitor's invitations were hidden, and a timed-out member's were not](a-visitors-invitations-were-hidden.md)
+- [An abandoned mark read later messages](an-abandoned-mark-read-later-messages.md)
+- [The invitation of one who was ignored outlasted a stay](an-ignored-invitation-outlasted-a-stay.md)
+- [An undo ended another moderator's approval](an-undo-ended-anothers-approval.md)
+- [An undo gave a role back to one who had left](an-undo-gave-a-role-to-one-who-had-left.md)
+- [An undo silenced old members (N83)](an-undo-silenced-old-members.md)
+- [An upgrade withheld notifications (N60)](an-upgrade-withheld-notifications.md)
+- [Code mentioned people (N98)](code-mentioned-people.md)
+- [`doctor` failed a new store, and its advice for TLS failed](doctor-failed-a-new-store-and-gave-bad-advice.md)
+- [Each member cost all the others](each-member-cost-all-the-others.md)
+- [Reports that had ended displaced an open one (N92)](ended-reports-displaced-an-open-one.md)
+- [Folded mentions hid a real one](folded-mentions-hid-a-real-one.md)
+- [Four slips of the operator's commands](four-slips-of-the-operators-commands.md)
+- [Honest keys are no flood](honest-keys-are-no-flood.md)
+- [IRC missed a deletion in a closed channel](irc-missed-a-deletion-in-a-closed-channel.md)
+- [IRC gave no history of a room while two keepers were down](irc-refused-a-rooms-partial-history.md)
+- [After a lost file, marks are placed in parts](marks-are-placed-in-parts.md)
+- [Queued calls each made their own read](queued-calls-each-made-a-read.md)
+- [Reports that were sent together passed their limit (N94)](reports-at-once-passed-their-limit.md)
+- [The list of reports stopped unannounced (N93)](reports-stopped-at-a-full-answer.md)
+- [Sends swapped while their sender was approved](sends-swapped-at-an-approval.md)
+- [Siblings notified a crowd twice (N61)](siblings-notified-a-crowd-twice.md)
+- [Slow mode counted tries, and readers count messages (N99 to N101)](slow-mode-counted-tries.md)
+- [Slow mode said to retry at once (N102)](slow-mode-said-retry-at-once.md)
+- [Small surprises of the page](small-surprises-of-the-page.md)
+- [Spared grants outlived the rescue](spared-grants-outlived-the-rescue.md)
+- [The founder's rescue lifted other moderators' bans (N82)](the-founders-rescue-lifted-others-bans.md)
+- [The only person in a community could not leave it (N103)](the-last-owner-could-not-leave.md)
+- [The page hid a refused file](the-page-hid-a-refused-file.md)
+- [One who awaited approval reached all members (W6)](the-silenced-reached-members.md)
+- [Uploads pushed the room off a phone's screen](uploads-pushed-the-room-off-a-phone.md)
 
 ## Tried or weighed, and not kept
 
