@@ -19,3 +19,5 @@ Mentions go by the rules, so each is judged once for all members. A member's are
 **What is left.** After a change of the rules each member reads her unread mentions' index entries again, folded ones too. One turn does that for one member, however many they are.
 
 **Tests.** `after_a_deletion_an_edit_or_a_new_rule_…` counts SQLite's instructions. `memory_answers_as_the_file_does_…` compares the lists with fresh ones.
+
+**A bug in it,** found by a model that tried to break the change (`late_message_leaves_a_folded_mention`). In slow mode a message that comes late can fold its author's next one, and a mere arrival dropped no verdict. Such a message now drops all of its room's.

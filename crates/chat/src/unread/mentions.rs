@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Result;
 use base::MessageId;
-use chat_store::timeline::{ALWAYS, Query, Revision};
+use chat_store::timeline::{ALWAYS, Direction, Query, Revision};
 use rooms::text::Mention;
 use rooms::{AccountId, ChannelId, Position, Room};
 
@@ -23,6 +23,8 @@ type Found = BTreeMap<(ChannelId, Position), AccountId>;
 struct Basis {
     /// [`Room::rules_version`]
     rules: Option<MessageId>,
+    /// How often all verdicts have been dropped.
+    era: u64,
     revision: u64,
     end: Position,
 }
@@ -36,7 +38,7 @@ pub(super) struct Verdicts {
     /// The `@room`s that count. Anybody can write that by the thousand.
     calls: Found,
     /// By author, whether each message is folded that has named a member.
-    folded: HashMap<AccountId, HashMap<Position, bool>>,
+    folded: HashMap<AccountId, BTreeMap<Position, bool>>,
     count: usize,
 }
 
@@ -65,8 +67,10 @@ impl Verdicts {
         let (timeline, now) = (view.timeline, view.timeline.room(room.id));
         let known = self.basis.rules.filter(|_| self.judged == room.judged);
         let rules = known.or_else(|| Some(room.rules_version()));
-        match self.basis.revisions(view, room, rules).filter(|_| self.count < MAX_VERDICTS) {
-            None => *self = Self::default(),
+        let holds = self.count < MAX_VERDICTS && !self.has_latecomer(view, room)?;
+        let mut era = self.basis.era;
+        match self.basis.revisions(view, room, rules).filter(|_| holds) {
+            None => (*self, era) = (Self::default(), era + 1),
             Some(all) => {
                 for Revision { author, mentions } in all {
                     // In slow mode, a message is folded by its author's others.
@@ -89,9 +93,32 @@ impl Verdicts {
             }
             Ok(())
         })?;
-        self.basis = Basis { rules, revision: now.revision, end: now.end };
+        self.basis = Basis { rules, era, revision: now.revision, end: now.end };
         self.judged = room.judged;
         Ok(())
+    }
+
+    /// Whether a message has come that slow mode may fold a judged one for, since its author sent that later.
+    fn has_latecomer(&self, view: View, room: &Room) -> Result<bool> {
+        let (timeline, mut suspects) = (view.timeline, Vec::new());
+        if self.folded.is_empty()
+            || self.basis.end == timeline.room(room.id).end
+            || room.community().is_none_or(|it| it.slow_mode().is_none())
+        {
+            return Ok(false);
+        }
+        timeline.walk(room.id, self.basis.end + 1..Position::MAX, Direction::Newer, |at, by| {
+            let latest = self.folded.get(&by).and_then(|it| it.last_key_value());
+            suspects.extend(latest.map(|(latest, _)| (at, *latest)));
+            true
+        })?;
+        for (position, latest) in suspects {
+            // No message stands before its time.
+            if Position::at(timeline.at(room.id, position)?.message.sent_at) <= latest {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn is_folded(&mut self, view: View, room: &Room, at: Position, by: AccountId) -> Result<bool> {
@@ -122,7 +149,9 @@ impl Named {
         };
         let revisions = self.basis.revisions(view, room, verdicts.basis.rules);
         // Those that have been read or outnumbered since would otherwise stay for good.
-        let is_stale = read < self.read || self.found.len() > 2 * self.first + MAX_UNREAD as usize;
+        let is_stale = read < self.read
+            || self.basis.era != verdicts.basis.era
+            || self.found.len() > 2 * self.first + MAX_UNREAD as usize;
         if is_stale || revisions.is_none_or(|all| all.iter().any(concerns)) {
             *self = Self::default();
         }
