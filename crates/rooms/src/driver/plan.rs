@@ -185,7 +185,7 @@ impl<'a, E> Draft<'a, E> {
                 }
             }
             Action::SetRole(who, role) => self.set_role(who, role, listed)?,
-            Action::Remove { who, ban, undo, .. } => {
+            Action::Remove { who, ban, purge, undo } => {
                 self.outrank(who)?;
                 if undo {
                     self.check_undo(who)?;
@@ -195,6 +195,9 @@ impl<'a, E> Draft<'a, E> {
                     return Ok(None);
                 }
                 let sanction = if ban { Sanction::Ban } else { Sanction::Remove };
+                // An `undo` lists others' messages, and its target may be among those.
+                let others = || listed.iter().filter(|it| *it.1 != who).map(|(id, by)| (*id, *by));
+                let listed = if purge { &others().collect() } else { listed };
                 let mut relieved = None;
                 match undo && self.room.community().is_some() {
                     true => relieved = Some(self.undo_own_changes(who, sanction, listed)),

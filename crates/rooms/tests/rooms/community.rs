@@ -535,3 +535,15 @@ fn an_undo_gives_no_role_back_to_one_who_has_returned_as_a_member_and_left() {
     world.act(ada, room, undo(bob));
     assert_eq!(room_of(&world, ada, room).member(cy.id), None);
 }
+
+#[test]
+fn an_undo_with_a_purge_deletes_the_messages_of_one_who_has_left() {
+    let (mut world, [ada, bob]) = World::of(["ada", "bob"]);
+    let (room, _) = found(&mut world, &[ada, bob]);
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.say(bob, room, "spam");
+    world.act(ada, room, remove(bob));
+    world.act(bob, room, Action::Leave);
+    world.act(ada, room, Action::Remove { who: bob.id, ban: false, purge: true, undo: true });
+    world.all_see(&[ada], room, &[]);
+}

@@ -47,7 +47,7 @@ struct Line {
     is_void: bool,
     /// Those whom it approves, each as of a place in the history.
     approves: Vec<(usize, usize)>,
-    /// Those whose roles an `undo` has ended, since they had them from its target.
+    /// Those whose roles an `undo` has ended, since they had them from its target or have left.
     relieves: Vec<usize>,
 }
 
@@ -72,7 +72,7 @@ pub struct Message {
     pub by: usize,
     in_extra: bool,
     in_timeout: bool,
-    /// It was sent under a ban that an `undo` has brought back.
+    /// It was sent under a ban that an `undo` has brought back, and no later removal has let it stay.
     in_ban: bool,
     /// Its author has been a moderator since.
     is_exempt: bool,
@@ -134,12 +134,17 @@ impl State {
     fn apply(&mut self, at: usize, Line { by, rank, deed, approves, relieves, .. }: &Line) {
         let (by, people) = (*by, &mut self.people);
         approves.iter().for_each(|(who, at)| people[*who].approvals.push(*at));
-        relieves.iter().for_each(|who| people[*who].lose_role());
+        for &who in relieves {
+            let it = &mut people[who];
+            it.removals.extend((!it.is_in && it.rank > 0).then_some(at));
+            it.lose_role();
+        }
         match *deed {
             Deed::Join => (people[by].is_in, people[by].is_known) = (!people[by].is_banned, true),
             Deed::Leave => {
                 people[by].is_in = false;
-                people[by].lose_role();
+                // They gave up no role that a removal had taken, though that is void now.
+                (*rank > 0).then(|| people[by].lose_role());
             }
             Deed::Send { in_extra } => {
                 let (in_timeout, in_ban) = (people[by].is_timed_out, people[by].is_banned);
@@ -166,6 +171,7 @@ impl State {
                 it.removals.push(at);
                 it.lose_role();
                 self.messages.retain(|it| !(purge && it.by == who));
+                self.messages.iter_mut().for_each(|it| it.in_ban &= it.by != who);
             }
             Deed::Unban(who) => people[who].is_banned = false,
             Deed::Approve(_) => {}
@@ -266,7 +272,8 @@ impl History {
                     }
                 }
                 let people = self.state().people;
-                relieves.extend((0..PEOPLE).filter(|it| people[*it].patrons.contains(&who)));
+                let is_meant = |it: &Person| it.patrons.contains(&who) || !it.is_in && it.rank > 0;
+                relieves.extend((0..PEOPLE).filter(|it| is_meant(&people[*it])));
             }
             _ => {}
         }
