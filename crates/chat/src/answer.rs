@@ -279,7 +279,7 @@ pub struct Members {
 #[derive(Serialize, Deserialize)]
 pub struct Person {
     pub account: AccountId,
-    /// `None` until they have joined.
+    /// `None` until they have joined. While they await approval, only moderators get it.
     pub name: Option<String>,
     /// What to type to mention a member who has joined, and does not await approval.
     pub mention: Option<String>,

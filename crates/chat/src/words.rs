@@ -217,6 +217,7 @@ fn members(Members { members, links, next }: Members, labels: &Labels) -> Vec<St
             None if it.role == Some(Role::Owner) && labels.is_founder(it.account) => {
                 "(the founder's key)"
             }
+            None if it.waiting => "(a newcomer)",
             None => "(has not joined)",
         };
         let notes =

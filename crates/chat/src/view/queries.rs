@@ -123,19 +123,23 @@ impl View<'_> {
         let (text, now) = (text.map(|it| it.to_lowercase()), self.clock().wall());
         let room = self.driver.room(self.asker.account, room)?;
         let after = after.map(|it| it.parse()).transpose().map_err(invalid)?;
+        // One who awaits approval is shown only the moderators, and only they are shown that name.
+        let me = self.asker.account;
+        let (sees_all, is_waiting) = (room.is_moderator(me), room.awaits_approval(me));
+        let is_named = |it| sees_all || it == me || !room.awaits_approval(it);
         let person = |account| match room.member(account) {
             Some(member) => Some(Person {
                 account,
                 mention: (member.name.as_ref().filter(|_| !room.awaits_approval(account)))
                     .map(|name| text::mention(account, name)),
-                name: member.name,
+                name: member.name.filter(|_| is_named(account)),
                 role: Some(member.role),
                 waiting: room.awaits_approval(account),
                 timed_out_until: room.timeout(account, now).map(answer::time),
             }),
             None if room.is_banned(account) => Some(Person {
                 account,
-                name: room.name_of(account).map(Into::into),
+                name: room.name_of(account).filter(|_| is_named(account)).map(Into::into),
                 mention: None,
                 role: None,
                 waiting: false,
@@ -146,17 +150,10 @@ impl View<'_> {
         let least = after.unwrap_or(rooms::AccountId(base::NodeId([0; 32])));
         let has_text = |account: &rooms::AccountId, text: &str| {
             room.name_of(*account).is_some_and(|it| it.to_lowercase().contains(text))
+                && is_named(*account)
                 || text.len() >= text::SHORT_ID && account.to_string().starts_with(text)
         };
-        // Those who await approval and the other members are not listed to each other. Moderators are to all.
-        let me = self.asker.account;
-        let (sees_all, is_waiting) = (room.is_moderator(me), room.awaits_approval(me));
-        let is_listed = |it| {
-            sees_all
-                || it == me
-                || room.is_moderator(it)
-                || !(is_waiting || room.awaits_approval(it))
-        };
+        let is_listed = |it| !is_waiting || it == me || room.is_moderator(it);
         let is_wanted = |account: &_| {
             Some(*account) > after
                 && is_listed(*account)

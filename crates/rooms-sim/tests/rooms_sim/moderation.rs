@@ -99,7 +99,7 @@ fn a_change_of_entry_says_whom_it_leaves_to_write() {
 }
 
 #[test]
-fn one_who_may_not_write_reaches_no_member_and_is_not_listed_to_them() {
+fn one_who_may_not_write_reaches_no_member_and_is_not_named_to_them() {
     Town::run(network(), async |town| {
         let garden @ Garden { ada, bob, .. } = &Garden::new(&town).await;
         garden.call(ada, "set_rules", json!({ "entry": "approval" })).await;
@@ -120,6 +120,8 @@ fn one_who_may_not_write_reaches_no_member_and_is_not_listed_to_them() {
         }
         assert_eq!(troll.names(&garden.room).await, ["ada", "troll"]);
         assert_eq!(bob.names(&garden.room).await, ["ada", "bob"]);
+        let nameless = garden.call(bob, "members", json!({ "waiting": true })).await;
+        assert_eq!(each(&nameless["members"], "account"), [troll.id().await]);
         let waiting = garden.call(ada, "members", json!({ "waiting": true })).await;
         assert_eq!(each(&waiting["members"], "name"), ["troll"]);
         assert_eq!(waiting["members"][0]["mention"], Value::Null);
