@@ -96,6 +96,8 @@ pub struct Lateness {
     spread: Estimate,
     /// Of those shortest round trips.
     usual_trip: Estimate,
+    /// Of the middle link's jitter in one direction, which is about what it adds to a usual round trip.
+    jitter: Estimate,
     /// The longest that packets have lately waited in the socket, and when.
     lag: (Duration, Instant),
     /// The mean of those waits.
@@ -133,6 +135,7 @@ impl Default for Lateness {
             excess,
             spread: Estimate::default(),
             usual_trip,
+            jitter: Estimate::default(),
             lag,
             wait: Duration::ZERO,
             waits,
@@ -154,17 +157,18 @@ impl Default for Lateness {
 }
 
 impl Lateness {
-    /// Takes a round trip, of which so much may have been waits `for_cpu`.
+    /// Takes a round trip, of which so much may have been waits `for_cpu`, on a link with this `jitter`.
     pub fn on_trip(
         &mut self,
         now: Instant,
         voice: Voice,
         trip: Duration,
         shortest: Duration,
-        for_cpu: Duration,
+        (for_cpu, jitter): (Duration, Duration),
     ) {
         let excess = (trip - shortest).min(LATEST);
-        let middle = self.voices.hear(now, voice, Sample { shortest, excess });
+        let sample = Sample { shortest, excess, jitter };
+        let middle = self.voices.hear(now, voice, sample);
         let elapsed = now - std::mem::replace(&mut self.sampled, now);
         if elapsed >= FRESH {
             // Or a quiet node would be as late as it last was, for its next sixteen round trips.
@@ -172,10 +176,11 @@ impl Lateness {
         }
         self.excess.add(middle.excess, 16);
         self.spread.add(excess.min(2 * middle.excess + QUEUE), 16);
+        self.jitter.add(middle.jitter, 4);
         self.usual_trip.add(middle.shortest, 16);
         let (late, since) = self.queued;
         let is_timely = |it: Sample| it.excess < it.shortest / 8 + QUEUE + for_cpu;
-        if is_timely(Sample { shortest, excess }) {
+        if is_timely(sample) {
             let gained = COPIES_GAINED + COPIES_GAINED_A_SECOND * elapsed.as_secs_f32();
             self.copy_share = (self.copy_share + gained).min(MOST_COPIES);
             self.queued = (0, since.max(now));
@@ -247,7 +252,11 @@ impl Lateness {
     /// How much longer round trips are than jitter explains.
     pub fn crowding(&self, now: Instant) -> Duration {
         let fresh = now - self.sampled < FRESH;
-        if fresh { self.excess.mean.saturating_sub(QUEUE) } else { Duration::ZERO }
+        if fresh {
+            self.excess.mean.saturating_sub(QUEUE + self.jitter.mean)
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Whether the line is so full that a packet more would only make them longer.
@@ -330,11 +339,11 @@ mod tests {
         for round in 0..100 {
             now = now + 100 * MS;
             for family in (late..5).filter(|_| round == 0 || !others_are_quiet) {
-                node.on_trip(now, voice(family.into(), family), 41 * MS, 40 * MS, Duration::ZERO);
+                node.on_trip(now, voice(family.into(), family), 41 * MS, 40 * MS, <_>::default());
             }
             for (family, link) in (0..late).flat_map(|it| (10..30).map(move |link| (it, link))) {
                 let voice = voice(100 * u64::from(family) + link, family);
-                node.on_trip(now, voice, 940 * MS, 40 * MS, Duration::ZERO);
+                node.on_trip(now, voice, 940 * MS, 40 * MS, <_>::default());
                 if late == 1 {
                     node.on_loss(voice);
                 }
@@ -357,7 +366,7 @@ mod tests {
     #[test]
     fn a_timely_round_trip_after_a_quiet_spell_revives_no_old_lateness() {
         let (mut node, now) = beside_late_families(3, false);
-        node.on_trip(now + FRESH, voice(4, 4), 41 * MS, 40 * MS, Duration::ZERO);
+        node.on_trip(now + FRESH, voice(4, 4), 41 * MS, 40 * MS, <_>::default());
         assert_eq!(node.crowding(now + FRESH), Duration::ZERO);
     }
 
@@ -370,7 +379,7 @@ mod tests {
                 voice(1, 1),
                 trip * (1 + u32::from(late(count))),
                 trip,
-                Duration::ZERO,
+                <_>::default(),
             );
             node.grant_copy()
         };

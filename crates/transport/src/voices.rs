@@ -32,11 +32,12 @@ impl Voice {
     }
 }
 
-/// A link's shortest round trip, and how much longer its latest was.
+/// A link's shortest round trip, how much longer its latest was, and its jitter.
 #[derive(Clone, Copy, Default)]
 pub struct Sample {
     pub shortest: Duration,
     pub excess: Duration,
+    pub jitter: Duration,
 }
 
 #[derive(Default)]
@@ -108,5 +109,9 @@ fn middle(samples: impl Iterator<Item = Sample> + Clone) -> Sample {
         all.sort_unstable();
         all[(all.len() - 1) / 2]
     };
-    Sample { shortest: of(|it| it.shortest), excess: of(|it| it.excess) }
+    Sample {
+        shortest: of(|it| it.shortest),
+        excess: of(|it| it.excess),
+        jitter: of(|it| it.jitter),
+    }
 }

@@ -43,6 +43,11 @@ impl Arrivals {
         self.newest.0
     }
 
+    /// How much longer than the newest packet an older one has taken.
+    pub fn overtaken_by(&self, now: Instant, stamp: Instant) -> Option<Duration> {
+        (stamp < self.newest.0).then(|| (self.newest.0 - stamp) + (now - self.newest.1))
+    }
+
     pub fn on_packet(&mut self, now: Instant, stamp: Instant) {
         if stamp > self.newest.0 {
             self.newest = (stamp, now);

@@ -412,6 +412,9 @@ impl Channel {
         node: &mut Lateness,
     ) -> Result<(), Broken> {
         let newest = stamp > self.arrivals.newest();
+        if let Some(by) = self.arrivals.overtaken_by(now, stamp) {
+            self.trip.on_overtaken(now, by);
+        }
         self.arrivals.on_packet(now, stamp);
         if newest {
             self.overdue = false;
@@ -471,15 +474,16 @@ impl Channel {
         if news && age < OLDEST_SAMPLE {
             let trip = (now - ack.newest).saturating_sub(age);
             self.trip.sample(now, trip);
-            let shortest = self.trip.shortest();
+            let (shortest, jitter) = (self.trip.shortest(), self.trip.jitter(now));
             // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
             let (here, there) = (node.lag(now), self.trip.backlog(now));
             let on_path = trip.saturating_sub(here + here.max(there));
             if let Some(voice) = self.voice {
-                node.on_trip(now, voice, trip, shortest, trip - on_path);
+                node.on_trip(now, voice, trip, shortest, (trip - on_path, jitter));
             }
-            self.congestion.on_trip(now, ack.newest, on_path, shortest);
-            self.deference.on_trip(on_path, shortest, acked);
+            let steady = on_path.saturating_sub(2 * jitter);
+            self.congestion.on_trip(now, ack.newest, steady, shortest);
+            self.deference.on_trip(steady, shortest, acked);
         }
         if !news && acked == 0 {
             return Ok(());

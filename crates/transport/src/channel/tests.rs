@@ -169,6 +169,39 @@ fn a_request_and_its_answer_take_two_packets_and_leave_silence() {
     assert_eq!(Pair::new(|_| false).ask(300), (40, 2));
 }
 
+/// Sends so many kilobytes a second for half a minute, of which the other end reads the first result. The second
+/// is how many packets that takes.
+fn carry(pair: &mut Pair, rate: u32) -> (u32, usize) {
+    for number in 0..30 * rate {
+        pair.send(0, plain(Wait::No), number, 1000);
+        pair.run(1000 * MS / rate);
+    }
+    (pair.ends[1].frames.len() as u32, pair.packets)
+}
+
+#[test]
+fn jitter_is_taken_neither_for_a_queue_nor_for_loss() {
+    for (jitter_ms, rate) in [(25, 400), (50, 400), (150, 40), (150, 200), (500, 40)] {
+        let mut pair = Pair { jitter_us: 1000 * jitter_ms, ..Pair::new(|_| false) };
+        let (read, packets) = carry(&mut pair, rate);
+        let is_sound = read >= 29 * rate && packets < 60 * rate as usize;
+        assert!(is_sound, "{read} read in {packets} packets, at {jitter_ms} ms and {rate} kB/s");
+        let crowding = pair.ends[0].node.crowding(pair.now);
+        assert!(crowding < 50 * MS, "{jitter_ms} ms look like a full line, by {crowding:?}");
+    }
+}
+
+/// The line takes 100 kB a second, and would queue for 10 s.
+#[test]
+fn a_queue_is_seen_through_jitter() {
+    let line = base::Rate::new(100_000.0, 1_000_000.0);
+    let mut pair =
+        Pair { jitter_us: 150_000, line: Some((<_>::default(), line)), ..Pair::new(|_| false) };
+    let (read, _) = carry(&mut pair, 150);
+    let queued = pair.line.unwrap().0.wait(pair.now, line, line.burst);
+    assert!(read > 2000 && queued < 1000 * MS, "{read} read, and a queue of {queued:?}");
+}
+
 #[test]
 fn a_long_path_is_not_taken_for_a_queue() {
     let mut pair = Pair { one_way: 400 * MS, answering: true, ..Pair::new(|_| false) };
@@ -532,7 +565,7 @@ fn a_busy_node_learns_to_let_slow_proofs_carry_their_acknowledgements() {
 fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
     let mut pair = Pair::new(|_| true);
     (0..3).for_each(|_| {
-        pair.ends[0].node.on_trip(pair.now, voice(), 300 * MS, 40 * MS, Duration::ZERO)
+        pair.ends[0].node.on_trip(pair.now, voice(), 300 * MS, 40 * MS, <_>::default())
     });
     pair.send(0, Urgency::Urgent.into(), 0, 100);
     pair.run(MS);

@@ -15,6 +15,8 @@ const EPOCH_SAMPLES: u8 = 8;
 const LONGEST_FIRST_TRIP: Duration = Duration::from_millis(500);
 /// So much above the shortest round trip is no slowness.
 const JITTER: Duration = Duration::from_millis(20);
+/// No more is put down to the path, in each direction.
+const MOST_JITTER: Duration = Duration::from_secs(1);
 /// No more is believed, whatever the peer says or does.
 const SLOWEST: Duration = Duration::from_secs(3);
 /// But a resend waits for up to this. A node that is so far behind would read little else than resends.
@@ -50,6 +52,8 @@ pub struct Trip {
     /// Of how much longer than that a trip takes.
     excess: Delays,
     latest: Duration,
+    /// Of how far the peer's packets overtake each other.
+    overtaking: Delays,
     /// What the peer last said of its own.
     backlog: Fading,
 }
@@ -63,6 +67,7 @@ impl Trip {
             epoch: (now, 0),
             excess: Delays::default(),
             latest: first,
+            overtaking: Delays::default(),
             backlog: Fading::default(),
         }
     }
@@ -98,6 +103,17 @@ impl Trip {
         self.latest = trip;
     }
 
+    /// A packet has taken so much longer than one that the peer sent after it.
+    pub fn on_overtaken(&mut self, now: Instant, by: Duration) {
+        self.overtaking.add(now, by.min(MOST_JITTER), 16);
+    }
+
+    /// How much the path alone adds to some packets' way and not to others'. A queue keeps them in order, so
+    /// this is none of its doing. The two directions are taken to be alike.
+    pub fn jitter(&self, now: Instant) -> Duration {
+        self.overtaking.bound(now).min(MOST_JITTER).saturating_sub(JITTER / 2)
+    }
+
     /// What few round trips of this length take, by the node's other links.
     pub fn usual(&self, node: &Lateness) -> Duration {
         self.shortest() + node.margin().max(self.shortest() / 4) + SLACK
@@ -105,7 +121,7 @@ impl Trip {
 
     pub fn timeouts(&self, now: Instant, node: &Lateness) -> Timeouts {
         let own = self.excess.bound(now).max(self.backlog(now) + node.backlog(now));
-        let reordering = self.shortest() / 4 + SLACK / 4;
+        let reordering = (self.shortest() / 4).max(self.jitter(now)) + SLACK / 4;
         let excess = own.min(LONGEST_BACKLOG).max(node.margin());
         let ack = self.shortest() + excess.max(self.shortest() / 8) + SLACK;
         let slowness = excess.min(SLOWEST).saturating_sub(JITTER);
