@@ -106,6 +106,11 @@ pub enum Refusal {
          retry later, or send it as a new message, which may then appear twice"
     )]
     MaybeStored,
+    /// Said only by a reader's own node.
+    #[error(
+        "more messages wait for their senders' earlier ones than this stream can hold; resume it"
+    )]
+    Overfull,
 }
 
 /// Whose trouble a refusal is, which says what may get round it.
@@ -127,7 +132,7 @@ impl Refusal {
         match self {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
             Backlogged | TooHot | MaybeStored => Party::Origin,
-            Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
+            Isolated | BadClock | OwnClock | TooFewStores | TooLate | Overfull => Party::Origin,
             NearAllowance | OverAllowance | OwnBudget | WrongTime | StandingBy => Party::Origin,
             OverBudget | Unconfirmed | Stranded => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,

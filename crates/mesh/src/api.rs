@@ -148,7 +148,8 @@ pub enum Reply {
     },
     Page(Result<Box<Page>, Refusal>),
     /// The subscription is live from this cursor, or is over. A live one ends only with
-    /// [`Refusal::TooLate`]. One that has long had no message says it again, with a later cursor.
+    /// [`Refusal::TooLate`] or [`Refusal::Overfull`]. One that has long had no message says it again, with a
+    /// later cursor.
     Subscribed(Result<Box<Cursor>, Refusal>),
     Event(Box<Event>),
     /// A message that the stream has given has come again, as when a failed publish is retried. It is

@@ -313,7 +313,7 @@ impl Stream {
                 hold.held.give_up_heaviest();
             } else {
                 shared.actions.push_back(Action::Command(self.call, Command::Unsubscribe));
-                return Err(Reply::Subscribed(Err(Refusal::TooLate)));
+                return Err(Reply::Subscribed(Err(Refusal::Overfull)));
             }
             self.advance(now, shared);
         }
@@ -649,4 +649,37 @@ fn standing_of(message: &Message) -> Standing {
 fn follows_none_within(message: &Message, span: Duration) -> bool {
     Name::before(message).is_none()
         && matches!(standing_of(message), Standing::Answered(ago) if ago >= span)
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Key, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_stream_that_holds_too_much_says_so() {
+        let (now, shared) = (Instant(0) + DEADLINE, &mut Shared::default());
+        let topic = Topic::new("t").expect("it is short");
+        let cursor = Cursor::at(topic.id(), Key::MIN);
+        let mut command = Command::Subscribe { topic, after: None };
+        let mut stream = Stream::new(now, shared, Call::NOBODY, &mut command).unwrap();
+        stream.on_reply(now, shared, Reply::Subscribed(Ok(cursor.clone().into()))).unwrap();
+        let id = |number: u64| MessageId(u128::from(number * 0x1_0001_0001).to_le_bytes());
+        // The first never comes.
+        let ending = (2..1000).find_map(|number| {
+            let standing = Standing::Open(Duration::ZERO);
+            let message = Message {
+                key: Key { sent_at: Stamp(number), id: id(number) },
+                origin: NodeId([1; 32]),
+                sender: String::new(),
+                payload: vec![0; 60_000].into(),
+                verified: true,
+                predecessor: Some(Predecessor::new(Some(id(number - 1)), standing)),
+            };
+            let event = Event { message, cursor: cursor.clone() };
+            stream.on_reply(now, shared, Reply::Event(event.into())).err()
+        });
+        assert!(matches!(ending, Some(Reply::Subscribed(Err(Refusal::Overfull)))), "{ending:?}");
+    }
 }

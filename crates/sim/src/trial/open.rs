@@ -83,7 +83,7 @@ impl Open {
                 )),
                 Purpose::Publish { turn: Turn::Untimely, .. },
             )
-            | (Reply::Subscribed(Err(Refusal::TooLate)), _) => None,
+            | (Reply::Subscribed(Err(Refusal::TooLate | Refusal::Overfull)), _) => None,
             (Reply::Published(result), _) => result.as_ref().err(),
             (Reply::Page(result), _) => result.as_ref().err(),
             (Reply::Subscribed(result), _) => result.as_ref().err(),
