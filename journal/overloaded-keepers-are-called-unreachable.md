@@ -15,3 +15,14 @@
 
 **With quiet topics.** Past 64 topics a subscription publishes a watcher. Beside slow keepers, up to 99 of 200 are then refused as `Backlogged` and up to 49 as `RelayBusy`. Those name load too, and none of 48 runs said `Unreachable`.
 But beside three dead keepers, 64 heard `Backlogged` in one seed of 24. That is the number of feeds, which probably waited for their turn. It is not traced, and is open.
+
+## The links tell
+
+The case came back on a busy machine, with 3 of 200. That fix covered one way out, and only while the node was strained at that very moment. A failed first read, a failed watcher and a wait for the first read still said `Unreachable`.
+
+**Fix.** Every refusal of a subscription now passes one check, against a fact that the node has: its own links to the topic's keepers. If three have been heard since it asked, or state a backlog, it is `Overloaded`.
+If three that it should be linked to are gone, it is `Unreachable`, whichever queue the crowd has filled. That ends K42, the reverse.
+
+**Tests.** The two above at 60 and 120 ms too, and `no_subscription_of_a_crowd_to_dead_keepers_is_refused_for_load`.
+
+**Left.** A node has no links to the keepers of another cell, and goes by its relays' word.

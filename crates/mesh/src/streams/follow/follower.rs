@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Message, Refusal, Stamp, Topic};
+use base::{COPIES, Instant, Key, Message, Refusal, Stamp, Topic};
 
 use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
@@ -76,8 +76,10 @@ pub struct Follower {
     pub fed: Option<Instant>,
     pub suspicion: Option<Box<Suspicion>>,
     /// The keepers' clock, by the quickest that any word of it has come, and how far the feed has come by that.
-    keepers_clock: Sighting,
+    pub keepers_clock: Sighting,
     pub fed_through: Stamp,
+    /// When it last asked the keepers for the time, and the ticket of that read.
+    pub timed: Option<(Instant, u64)>,
     /// It has no feed to thank for its first cursor, so nothing from before it is still to come.
     pub began_by_reading: bool,
     /// By when it must say that it has [caught up](crate::Command::CatchUp), or else [`Instant::MAX`].
@@ -145,6 +147,7 @@ impl Follower {
             suspicion: None,
             keepers_clock: Sighting::default(),
             fed_through: Stamp(0),
+            timed: None,
             began_by_reading: false,
             awaited: Instant::MAX,
             clock: Clock::default(),
@@ -257,8 +260,11 @@ impl Follower {
     pub fn on_batch(&mut self, cx: &mut Cx, queue: &mut Queue, batch: &Opened) -> Outcome {
         if let Stage::Sweeping(sweep) = &self.stage
             && sweep.is_answered_by(batch)
+            && let is_for_silence = sweep.is_for_silence
+            && self.drop_check()
+            && is_for_silence
         {
-            self.drop_check();
+            self.await_feed_again(cx.now);
         }
         let Some(tally) = self.tally.as_mut().filter(|_| !self.is_quiet) else { return Ok(()) };
         self.watch.on_batch(batch);
@@ -313,6 +319,15 @@ impl Follower {
         }
     }
 
+    /// The same for a newcomer, whom a feed that has only paused can still serve.
+    pub fn catch_up_in_silence(&mut self, cx: &mut Cx, queue: &mut Queue) {
+        let was_live = self.is_live();
+        self.catch_up(cx, queue);
+        if let Stage::Sweeping(sweep) = &mut self.stage {
+            sweep.is_for_silence = was_live;
+        }
+    }
+
     pub fn is_awaited(&self) -> bool {
         self.awaited < Instant::MAX
     }
@@ -323,7 +338,7 @@ impl Follower {
 
     fn end_wait(&mut self, cx: &mut Cx, outcome: Outcome) {
         if std::mem::replace(&mut self.awaited, Instant::MAX) < Instant::MAX {
-            cx.out.reply(self.call, Reply::CaughtUp(outcome));
+            cx.out.reply(self.call, Reply::CaughtUp(outcome.map_err(|it| self.cause(cx, it))));
         }
     }
 
@@ -679,6 +694,23 @@ impl Follower {
     /// Why it has not caught up in time.
     pub fn delay(&self) -> Refusal {
         self.hindrance().or(self.told).unwrap_or(Refusal::Unreachable)
+    }
+
+    /// What to tell a user who is refused. A timeout looks the same for slow keepers as for absent ones, and a
+    /// crowd that waits for absent ones fills queues. This node's own links to them show which it is.
+    pub fn cause(&self, cx: &Cx, reason: Refusal) -> Refusal {
+        let (keepers, host) = (&cx.host.group(self.topic.id()).keepers, &*cx.host);
+        let since = self.asked.max(cx.now - DEADLINE);
+        let is_alive = |link| host.last_heard(link) > since || cx.is_loaded(link);
+        let is_heard = |id: &&_| **id == host.id() || host.link_to(id).is_some_and(is_alive);
+        let is_lost = |id: &&_| **id != host.id() && host.is_near(id) && host.link_to(id).is_none();
+        let heard = keepers.iter().filter(is_heard).count();
+        let lost = keepers.iter().filter(is_lost).count();
+        match reason {
+            Refusal::Unreachable | Refusal::Relinking if heard >= COPIES => Refusal::Overloaded,
+            _ if reason.is_for_load() && lost >= COPIES => Refusal::Unreachable,
+            _ => reason,
+        }
     }
 
     pub fn answer(&mut self, cx: &mut Cx, cursor: Cursor) {

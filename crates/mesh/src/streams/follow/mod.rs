@@ -24,7 +24,7 @@ use super::Archivist;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
 use super::quiet::Wake;
-use crate::api::{self, Call, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
+use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Memory, Outset, Reader};
 use crate::machine::LinkId;
 use crate::timers::Timers;
@@ -175,6 +175,7 @@ impl Followers {
     }
 
     pub fn end(&mut self, cx: &mut Cx, call: Call, reason: Refusal) {
+        let reason = self.all.get(&call).map_or(reason, |it| it.cause(cx, reason));
         self.remove(call);
         cx.out.reply(call, Reply::Subscribed(Err(reason)));
     }
@@ -189,12 +190,24 @@ impl Followers {
 
     /// A read would fetch again what a busy feed is bringing, and hold that up meanwhile.
     pub fn catch_up_by_feed(&mut self, cx: &mut Cx, call: Call) {
-        let follower = self.all.get(&call).filter(|it| !it.owes_answer());
-        let Some(mark) = follower.and_then(|it| it.mark_for_joining(cx.now)) else {
+        let Some(follower) = self.all.get_mut(&call).filter(|it| !it.owes_answer()) else {
             return self.catch_up(cx, call);
         };
+        let Some(mark) = follower.mark_for_joining(cx.now) else {
+            self.wishes.push_back(Wish::Hurry(follower.topic.id()));
+            return self.update(cx, call, |cx, follower, queue| {
+                follower.catch_up_in_silence(cx, queue);
+                Ok(())
+            });
+        };
+        if mark > follower.fed_through && follower.timed.is_none_or(|it| cx.now - it.0 > DEADLINE) {
+            self.tickets += 1;
+            self.reading.insert(self.tickets, 1);
+            follower.timed = Some((cx.now, self.tickets));
+            read(cx, follower, self.tickets, Way::Latest);
+        }
         self.update(cx, call, |cx, follower, _| {
-            follower.await_feed(cx.now, mark);
+            follower.await_feed(cx.now, mark, cx.now + DEADLINE);
             Ok(())
         });
     }
@@ -399,6 +412,15 @@ impl Followers {
         {
             self.outrun(cx.now, reach.age, 0..self.all.len());
         }
+        if let Some((asked, _)) =
+            self.all.get(&call).and_then(|it| it.timed).filter(|it| it.1 == ticket)
+            && let Ok((Page { complete: true, signs, .. }, _)) = &page
+        {
+            self.update(cx, call, |cx, follower, _| {
+                follower.on_timed(cx.now, asked, signs.clock);
+                Ok(())
+            });
+        }
         match (self.all.get_mut(&call).filter(|it| it.awaits(ticket)), page) {
             (None, _) if is_for_sweep => {}
             (Some(it), Ok((page, _))) if page.signs.has_chapters && !it.topic.is_part() => {
@@ -421,7 +443,8 @@ impl Followers {
                 follower.leave_backlog(cx, reason);
                 self.join(topic, call);
             }
-            (Some(_), Err(reason)) => {
+            (Some(follower), Err(reason)) => {
+                let reason = follower.cause(cx, reason);
                 self.remove(call);
                 cx.out.reply(call, Reply::Page(Err(reason)));
             }

@@ -76,6 +76,8 @@ pub struct Sweep {
     pub listed: Vec<Report>,
     /// The messages that it is reading for, on a tip.
     pub sought: Vec<Lack>,
+    /// It reads only since a newcomer has found the feed silent.
+    pub is_for_silence: bool,
     pub owed: Owed,
     /// Where a check began, to go on from if it is given up.
     pub before: Option<Cursor>,
@@ -110,6 +112,7 @@ impl Sweep {
     pub fn is_answered_by(&self, batch: &Opened) -> bool {
         let has = |lack: &Lack| lack.print.is_some_and(|it| batch.messages.contains_key(&it));
         !self.sought.is_empty() && self.sought.iter().all(has)
+            || self.is_for_silence && !batch.messages.is_empty()
     }
 
     /// More may have been missed since it began.
@@ -122,7 +125,7 @@ impl Sweep {
 
     /// It is to end only after a read that has yet to begin.
     pub fn prolong(&mut self) {
-        (self.is_stale, self.cut) = (true, None);
+        (self.is_stale, self.cut, self.is_for_silence) = (true, None, false);
         self.sought.clear();
     }
 

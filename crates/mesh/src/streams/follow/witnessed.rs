@@ -70,10 +70,29 @@ impl Follower {
             Some(Confirmation { through, due, inquiries: 0, deadline, mark: None }.into());
     }
 
-    pub fn await_feed(&mut self, now: Instant, mark: Stamp) {
-        let (deadline, mark) = (now + DEADLINE, Some(mark));
+    pub fn await_feed(&mut self, now: Instant, mark: Stamp, deadline: Instant) {
+        let mark = Some(mark);
         self.confirmation =
             Some(Confirmation { through: now, due: now, inquiries: 0, deadline, mark }.into());
+    }
+
+    /// It has given up the read for a newcomer, which would fetch again what the feed brings, and hold that up.
+    pub fn await_feed_again(&mut self, now: Instant) {
+        let deadline = std::mem::replace(&mut self.awaited, Instant::MAX);
+        if deadline < Instant::MAX {
+            self.await_feed(now, self.keepers_clock.reading(deadline - DEADLINE), deadline);
+        }
+    }
+
+    /// Keepers have shown `stamp` to a read that was `asked` for then. Our own clock may have gained on theirs,
+    /// and would then have a feed that is current seem behind for good.
+    pub fn on_timed(&mut self, now: Instant, asked: Instant, stamp: Stamp) {
+        if stamp < self.keepers_clock.reading(asked) {
+            self.keepers_clock = Sighting { stamp, at: asked };
+        }
+        let joining = self.mark_for_joining(now).unwrap_or(Stamp::MAX);
+        let marks = self.confirmation.iter_mut().flat_map(|it| &mut it.mark);
+        marks.for_each(|mark| *mark = joining.min(*mark));
     }
 
     /// It waits for a feed that is behind for as long as that flows, and reads only once it has stopped.
@@ -92,7 +111,7 @@ impl Follower {
             it.due = self.silent_at();
             self.confirmation = Some(it);
         } else {
-            self.catch_up(cx, queue);
+            self.catch_up_in_silence(cx, queue);
             self.awaited = it.deadline;
         }
     }

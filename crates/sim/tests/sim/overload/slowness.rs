@@ -297,7 +297,7 @@ fn refusals_of(
 #[test]
 fn a_refused_subscription_tells_slow_keepers_from_absent_ones() {
     let feeds = FeedPolicy { spare: usize::MAX, ..<_>::default() };
-    for (seed, ms) in (0..).zip([12, 30]) {
+    for (seed, ms) in (0..).zip([12, 30, 60, 120]) {
         let settings = || Settings { feeds, ..lossy(seed, 5, 2) };
         let slow =
             refusals_of(settings(), 5, |world, it| world.set_frame_time(it, SECOND / 1000 * ms));
@@ -310,7 +310,7 @@ fn a_refused_subscription_tells_slow_keepers_from_absent_ones() {
 /// A watcher is a publish, so any node on its way may shed it.
 #[test]
 fn a_refused_subscription_to_a_quiet_topic_tells_slow_keepers_from_absent_ones() {
-    for (seed, ms) in (0..).zip([12, 30, 12, 30]) {
+    for (seed, ms) in (0..).zip([12, 30, 12, 30, 60, 120]) {
         let settings = || lossy(seed, 5, 2);
         let slow =
             refusals_of(settings(), 5, |world, it| world.set_frame_time(it, SECOND / 1000 * ms));
@@ -322,7 +322,6 @@ fn a_refused_subscription_to_a_quiet_topic_tells_slow_keepers_from_absent_ones()
 }
 
 #[test]
-#[should_panic(expected = "absence is called load")]
 fn no_subscription_of_a_crowd_to_dead_keepers_is_refused_for_load() {
     for seed in 0..200 {
         let dead = refusals_of(lossy(seed, 5, 2), 3, World::power_cut);

@@ -159,6 +159,73 @@ fn one_who_joins_a_busy_feed_that_is_behind_gets_nothing_from_before() {
     }
 }
 
+/// Has the node take the keepers' clock for a minute ahead, as when its own has gained that much.
+struct Gaining;
+
+impl Filter for Gaining {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        if let Input::Frame { frame: Frame::Item { item: Item::Started(start), .. }, .. } =
+            &mut input
+        {
+            start.clock = start.clock + 60 * SECOND;
+        }
+        pass.inward(input);
+    }
+}
+
+/// A topic gets ten messages a second, and a newcomer comes after so many. Returns what she has heard a second later.
+fn answer_amid_chat(reader_build: sim::Build, comes_after: usize) -> Option<Reply> {
+    let mut world = World::new(lossy(1, 5, 2));
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    world.set_build(reader, reader_build);
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    share(&mut world, reader);
+    for count in 0..comes_after + 10 {
+        if count == comes_after {
+            let command = Command::CatchUp;
+            world.inject(reader, world.now(), Input::Command { call: CALL, command });
+        }
+        world.send(writer, &topic(0), b"chat");
+        world.run_for(SECOND / 10);
+    }
+    world.replies().into_iter().map(|it| it.reply).find(|it| matches!(it, Reply::CaughtUp(_)))
+}
+
+#[test]
+fn a_feed_that_only_seems_behind_by_its_nodes_clock_is_joined_at_once() {
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Gaining);
+    let answer = answer_amid_chat(Arc::new(build), 30);
+    assert!(matches!(answer, Some(Reply::CaughtUp(Ok(())))), "{answer:?}");
+}
+
+/// From the first message on, no read is answered. The feed then pauses for two seconds.
+#[derive(Default)]
+struct Pausing(Option<Instant>, Vec<Input>);
+
+impl Filter for Pausing {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        let is_paused = self.0.is_some_and(|since| now.instant - since < 2 * SECOND);
+        self.1.extract_if(.., |_| !is_paused).for_each(|it| pass.inward(it));
+        match &input {
+            Input::Frame { frame: Frame::Done { .. }, .. } if self.0.is_some() => {}
+            Input::Frame { frame: Frame::Item { .. }, .. } if is_paused => self.1.push(input),
+            Input::Frame { frame: Frame::Item { item: Item::Batch(batch), .. }, .. } => {
+                self.0 = self.0.or((!batch.deliveries.is_empty()).then_some(now.instant));
+                pass.inward(input)
+            }
+            _ => pass.inward(input),
+        }
+    }
+}
+
+#[test]
+fn a_feed_that_has_only_paused_is_not_held_up_by_a_newcomers_read() {
+    let build = |it, now| filter(Box::new(Core::new(it, now)), Pausing::default());
+    let answer = answer_amid_chat(Arc::new(build), 15);
+    assert!(matches!(answer, Some(Reply::CaughtUp(Ok(())))), "{answer:?}");
+}
+
 #[test]
 fn a_new_stream_gives_nothing_that_was_stamped_while_all_clocks_were_fast() {
     let mut world = World::running(lossy(1, 5, 2));
