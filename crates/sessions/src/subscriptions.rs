@@ -13,13 +13,13 @@ use base::{Message, Topic};
 use client::wire::{self, Tag};
 use client::{Code, Refusal, invalid};
 use foldhash::HashMap;
-use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
+use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page, Start};
 use users::Lease;
 
 use super::hub::{Found, Listener, Seeker};
 use super::mailbox::{BITE, Bundle, Delivery, MESSAGE_OVERHEAD, size};
 use super::remembered::{Had, Remembered};
-use super::session::{Outcome, Session, Wait, cursor};
+use super::session::{Outcome, REQUEST_COST, Session, Wait, cursor};
 use super::{clock, refused};
 
 pub const BACKLOG_PAGE: usize = 200;
@@ -54,6 +54,8 @@ struct Subscription {
     topic: Topic,
     way: Way,
     is_announced: bool,
+    /// Its user has been told that its first read is late, and nothing since.
+    is_overdue: bool,
     /// What it gave before it listened to a feed.
     had: Option<Box<Had>>,
 }
@@ -185,21 +187,71 @@ impl Session {
         }
         self.user.usage.add_request(MESSAGE_OVERHEAD);
         let call = self.new_call();
+        let wait = if after.is_some() { Wait::Subscription } else { Wait::Joining };
+        self.expect(call.number, now, 0, wait)?;
         let way = match after {
             Some(cursor) => {
                 self.subscriptions.waiting.push_back(call.number);
                 Way::Resuming(Resuming::new(cursor).into())
             }
             None => {
-                self.expect(call.number, now, 0, Wait::Subscription)?;
                 let kind = self.subscriptions.listener;
                 Way::Shared(self.service.hub.join(&mut topic, kind, call, &self.line.mailbox))
             }
         };
-        let subscription = Subscription { tag, topic, way, is_announced: false, had: None };
+        let subscription =
+            Subscription { tag, topic, way, is_announced: false, is_overdue: false, had: None };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
+    }
+
+    /// A fresh subscription is owed nothing of what its feed is behind with. So it asks where history ends.
+    pub(super) fn hurry(&mut self, now: Instant, number: u64) {
+        if let Some(Subscription { topic, way: Way::Shared(feed), .. }) =
+            self.subscriptions.all.get(&number)
+            && self.service.hub.is_behind(*feed)
+            && let topic = topic.clone()
+            && let Ok(call) = self.begin(now, REQUEST_COST, Wait::Outset(number))
+        {
+            let (start, limit, max_bytes) = (Start::Latest, 1, usize::MAX);
+            let read = Command::History { topic, start, limit, max_bytes, partial: false };
+            self.outbox.push((call, read));
+        }
+    }
+
+    /// It resumes from there, unless its feed has answered it meanwhile.
+    pub(super) fn on_outset(&mut self, number: u64, cursor: Cursor) {
+        let call = self.line.call(number);
+        if let Some(Subscription { way, .. }) = self.subscriptions.all.get_mut(&number)
+            && let Way::Shared(feed) = *way
+            && self.service.hub.withdraw(feed, call)
+        {
+            *way = Way::Resuming(Resuming::new(cursor.clone()).into());
+            self.subscriptions.waiting.push_back(number);
+            self.announce(number, &cursor);
+        }
+    }
+
+    /// One that resumes misses nothing however long it waits, and would only lose its turn by asking again.
+    /// So it is told that it is subscribed, and held up. Returns false for any other call.
+    pub(super) fn answer_overdue_resume(&mut self, number: u64) -> bool {
+        let Some(resuming) = self.subscriptions.resuming(number) else { return false };
+        let cursor = resuming.seeker.cursor.clone();
+        self.announce(number, &cursor);
+        let message = "this stream's first page waits behind other reads, or for slow keepers";
+        let notice = wire::Notice::Interrupted(Refusal::new(Code::Unavailable, message));
+        let subscription = self.subscriptions.all.get_mut(&number).expect("as above");
+        subscription.is_overdue = true;
+        self.ready.push_back((subscription.tag, Outcome::Notice(notice)));
+        true
+    }
+
+    /// Its backlog has begun to come.
+    fn end_delay(&mut self, number: u64) {
+        if self.subscriptions.all.get(&number).is_some_and(|it| it.is_overdue) {
+            self.on_notice(number, Notice::Live);
+        }
     }
 
     pub(super) fn unsubscribe(&mut self, tag: Tag) {
@@ -323,6 +375,7 @@ impl Session {
         if !*is_announced {
             self.announce(number, &replay.from);
         }
+        self.end_delay(number);
         let messages = || replay.deliveries.iter().map(|it| &it.message);
         let bytes = messages().map(size).sum();
         match sharers.map_or(Ok(()), |sharers| self.line.mailbox.charge(messages(), sharers)) {
@@ -370,6 +423,7 @@ impl Session {
         (seeker.cursor, seeker.is_level, seeker.may_start) = (page.newer, !page.more, false);
         self.subscriptions.enter(number, if page.more { Stage::Waiting } else { Stage::Live });
         self.subscriptions.moved.extend((!page.more).then_some(number));
+        self.end_delay(number);
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
             self.give_own(number, message, cursor, false);
         }
@@ -381,10 +435,10 @@ impl Session {
         }
         self.note_move(number, cursor);
         self.announce(number, cursor);
-        self.finish(number);
     }
 
     fn announce(&mut self, number: u64, cursor: &Cursor) {
+        self.finish(number);
         let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
         let is_first = !mem::replace(&mut subscription.is_announced, true);
         if is_first && self.subscriptions.listener == Listener::WithoutCursor {
@@ -445,7 +499,8 @@ impl Session {
         {
             it.is_interrupted = notice != Notice::Live;
         }
-        let Some(subscription) = self.subscriptions.all.get(&number) else { return };
+        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
+        subscription.is_overdue &= notice == Notice::Expired;
         let notice = match notice {
             Notice::Interrupted(reason) if self.subscriptions.listener.is_ended_by(reason) => {
                 return self.fail(number, refused(reason));

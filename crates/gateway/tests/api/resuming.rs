@@ -166,7 +166,6 @@ async fn resumes_that_wait_their_turn_put_no_commands_in_front_of_a_publish() {
 
 /// The first reads take all their time, and the others begin only then.
 #[tokio::test]
-#[should_panic(expected = "an answer takes over 10 s")]
 async fn each_of_a_crowd_of_resumes_is_answered_within_ten_seconds() {
     let node = Node::start();
     let mut requests = Vec::new();
@@ -180,12 +179,25 @@ async fn each_of_a_crowd_of_resumes_is_answered_within_ten_seconds() {
         socket.send(request).await;
     }
     let answers = async {
-        for _ in &requests {
-            while socket.next().await["tag"] == 0 {}
+        let mut tags = std::collections::HashSet::new();
+        while tags.len() < requests.len() {
+            tags.extend(socket.next().await["tag"].as_u64().filter(|tag| *tag > 0));
         }
     };
     let limit = Duration::from_secs(10);
     assert!(tokio::time::timeout(limit, answers).await.is_ok(), "an answer takes over 10 s");
+}
+
+#[tokio::test]
+async fn a_newcomer_to_a_stream_that_stays_behind_begins_where_history_ends() {
+    let node = Node::start();
+    let mut first = Events::open(node.get("/v1/topics/a/events")).await;
+    publish(&node, 0..3).await;
+    node.core().stays_behind = true;
+    let mut newcomer = Events::open(node.get("/v1/topics/a/events")).await;
+    publish(&node, 3..6).await;
+    expect(&mut first, 0..6).await;
+    expect(&mut newcomer, 3..6).await;
 }
 
 #[tokio::test]

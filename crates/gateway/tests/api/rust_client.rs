@@ -392,8 +392,15 @@ async fn resumes_that_wait_their_turn_do_not_end_the_connection() {
     node.core().black_hole = Some(base::Topic::new("a").unwrap().id());
     let resumes = (0..200).map(|_| client.subscribe("a", Some(&cursor)));
     for result in futures_util::future::join_all(resumes).await {
-        let error = result.err().unwrap();
-        assert!(matches!(error, Error::Refused(_)), "{error}");
+        match result {
+            Ok(mut subscription) => {
+                let event = subscription.next_event().await.unwrap();
+                let is_held_up = matches!(&event, Event::Notice(Notice::Interrupted(why))
+                    if why.message.contains("first page"));
+                assert!(is_held_up, "{event:?}");
+            }
+            Err(error) => assert!(matches!(error, Error::Refused(_)), "{error}"),
+        }
     }
 }
 
