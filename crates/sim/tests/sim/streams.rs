@@ -8,6 +8,7 @@ mod gaps;
 pub mod joiners;
 mod lateness;
 mod order;
+mod outsets;
 mod paths;
 mod pulse;
 mod quiet;
