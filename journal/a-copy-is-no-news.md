@@ -14,7 +14,7 @@ A stream's only defence was [a list of 256 ids](an-outage-that-came-again.md) in
 | filter the events above the stream | The cursor has passed a message by then, and a retry just after the copy would be lost. |
 | **ask the keepers, in the sweep that meets it** | Chosen. They store the missing fact: when each last got it, and from whom. |
 
-**Fix.** A stream from now keeps its *outset*, for each part. A message that sorts before it, and that no keeper lists as published since, is doubtful (now `client/history/doubtful.rs`).
+**Fix.** A stream from now keeps its *outset*, for each part. A message that sorts before it, and that no keeper lists as published since, is doubtful (`client/history/outset.rs`).
 The page asks all keepers for its arrivals. It is old if one has had it behind the stream's marks, and none from its publisher since. A doubtful message that comes live is treated as a gap, so one rule judges both.
 Nothing is remembered of a message that was left out, so a later retry is judged afresh. A copy of a message that was given is judged likewise, since it would go to all who have joined since.
 

@@ -227,7 +227,6 @@ impl Session {
             && let Way::Shared(feed) = *way
             && self.service.hub.withdraw(feed, call)
         {
-            let cursor = cursor.into_outset();
             *way = Way::Resuming(Resuming::new(cursor.clone()).into());
             self.subscriptions.waiting.push_back(number);
             self.announce(number, &cursor);

@@ -6,6 +6,7 @@ use base::{Instant, Map, NodeId, Record, TopicId};
 
 use super::contents::Reading;
 use crate::api::{Call, Command, Reply};
+use crate::client::Outset;
 use crate::wire::bundle::Bundle;
 use crate::wire::frame::{Question, Read, Work};
 
@@ -13,6 +14,8 @@ pub enum Action {
     Reply(Call, Reply),
     /// For the client or the streams.
     Command(Call, Command),
+    /// The subscription that was just made is a part of one that began there.
+    Outset(Call, Outset),
     /// Publishes a record elsewhere, in the time that its first try has left.
     Republish {
         call: Call,
@@ -136,6 +139,10 @@ impl Calls {
     /// What `call` was for, unless it has been cancelled.
     pub fn purpose(&mut self, call: Call, is_over: bool) -> Option<Purpose> {
         if is_over { self.open.swap_remove(&call) } else { self.open.get(&call).copied() }
+    }
+
+    pub fn peek(&self, call: Call) -> Option<&Purpose> {
+        self.open.get(&call)
     }
 
     pub fn next_update(&mut self) -> Option<(Call, TopicId)> {

@@ -38,7 +38,7 @@ use self::planner::{Desk, Planner};
 use self::stream::{Outcome, Stream};
 use self::writes::Writes;
 use crate::api::{Call, Command, DEADLINE, Page, Reply, Start};
-use crate::client::Unplaced;
+use crate::client::{Outset, Unplaced};
 use crate::keeper::Alarm;
 use crate::streams::{Archivist, Handover};
 use crate::wire::chapter::{Leases, Terms};
@@ -284,6 +284,19 @@ impl Chapters {
             return None;
         };
         Some(self.pages.get(&page)?.1.request.deadline)
+    }
+
+    /// Where the stream began for which `call` reads a part, if that is from now.
+    pub fn outset(&self, call: Call) -> Option<&Outset> {
+        match *self.calls.peek(call)? {
+            Purpose::Leg { stream, part } => self.streams.get(&stream)?.outset(part),
+            Purpose::Part { page, part }
+                if let Reader::Stream(stream) = self.pages.get(&page)?.0 =>
+            {
+                self.streams.get(&stream)?.outset(part)
+            }
+            _ => None,
+        }
     }
 
     /// A topic's home has turned a publish away, but its chapters may have something else to say.

@@ -160,6 +160,11 @@ impl ReadPosition {
         &self.home
     }
 
+    /// Its places at the home and in the chapters that it names.
+    pub fn parts(&self) -> impl Iterator<Item = &Cursor> {
+        std::iter::once(&self.home).chain(&self.mark.named)
+    }
+
     pub fn in_chapter(&self, chapter: &Chapter) -> Cursor {
         match self.mark.named.iter().find(|it| it.topic == chapter.id) {
             Some(named) => named.clone(),

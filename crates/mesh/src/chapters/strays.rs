@@ -18,7 +18,7 @@ use super::{Chapters, Context};
 use crate::api::{Call, MAX_AHEAD, MAX_BEHIND};
 use crate::wire::arrival::Came;
 use crate::wire::bundle::Bundle;
-use crate::wire::chapter::{MARGIN, is_prompt};
+use crate::wire::chapter::is_prompt;
 use crate::wire::frame::{Finding, Question};
 
 /// Any more are not looked for. Those that a keeper finds may take half.
@@ -101,15 +101,6 @@ impl Stray {
     fn topic_to_look_up(&self) -> Option<TopicId> {
         matches!(self.target.closes, Closing::Unknown { .. }).then(|| self.record.topic())
     }
-}
-
-/// Whether a message was in a chapter in time for all who have read that to its end. A read does without one
-/// keeper, and any two may have been voted out then, unless they have been ready ever since.
-fn was_met(findings: &[(NodeId, Finding)], key: Key, closes: Stamp) -> bool {
-    let holders = findings.iter().map(|it| &it.1);
-    let holders = holders.filter(|it| arrival(it, key).is_some_and(|at| is_timely(at, closes)));
-    let steady = holders.clone().filter(|it| it.position - it.time_ready() + MARGIN <= closes);
-    holders.count() >= COPIES || steady.count() >= COPIES - 1
 }
 
 impl Chapters {
@@ -264,7 +255,10 @@ impl Strays {
             // A former keeper may still hold a copy, and hand it over when it returns.
             let has_answered = |keeper| findings.iter().any(|it| it.0 == keeper);
             let is_settled = match target.closes {
-                Closing::At(closes) => was_met(findings, record.key(), closes),
+                // Its end may have been read while any two were voted out.
+                Closing::At(closes) => {
+                    arrivals.iter().filter(|at| is_timely(**at, closes)).count() >= COPIES
+                }
                 // What was published to a keeper of an unlisted chapter was meant for no reader.
                 _ => arrivals.iter().any(|at| Came::of(*at) == Came::Published),
             };

@@ -14,6 +14,7 @@ use super::read_position::{ReadPosition, edge};
 use crate::api::{
     Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
 };
+use crate::client::Outset;
 use crate::streams::{Given, HELD_UP, Handover, Headway, Novelty};
 use crate::wire::cursor::Cursor;
 
@@ -45,6 +46,8 @@ pub struct Stream {
     headway: Headway,
     /// No leg has brought a message since the home last gave a cursor alone.
     is_quiet: bool,
+    /// Where it began in each part that was open then, if it is from now.
+    outsets: Vec<(TopicId, Outset)>,
     /// Its first cursor is that of the latest page, so nothing from before it is still to come.
     began_by_reading: bool,
     /// By when it must say that it has [caught up](Command::CatchUp).
@@ -109,6 +112,7 @@ impl Stream {
         let stage = if handover.is_paced { Stage::Asked } else { Stage::Due(now) };
         let (place, (legs, finished, told_of_expiry)) =
             (cursor.map(ReadPosition::of), Default::default());
+        let outsets = handover.outset.map(|it| (topic.id(), *it)).into_iter().collect();
         let mut stream = Self {
             call,
             topic,
@@ -125,6 +129,7 @@ impl Stream {
             told_of_expiry,
             headway: Headway::default(),
             is_quiet: true,
+            outsets,
             began_by_reading: false,
             awaited: handover.awaited,
             demand: Demand::CatchUp,
@@ -138,6 +143,10 @@ impl Stream {
 
     pub fn given_mut(&mut self) -> &mut Given {
         &mut self.given
+    }
+
+    pub fn outset(&self, part: TopicId) -> Option<&Outset> {
+        self.outsets.iter().find(|it| it.0 == part).map(|it| &it.1)
     }
 
     /// Its legs are asked as it [advances](Self::advance).
@@ -300,7 +309,9 @@ impl Stream {
             self.stage = Stage::Due(now + PAUSE);
             return Ok(());
         }
-        let place = ReadPosition::of(page.newer.into_outset()).without_rewind();
+        let place = ReadPosition::of(page.newer).without_rewind();
+        let read = place.parts().filter(|it| it.marks.len() >= COPIES);
+        self.outsets = read.map(|it| (it.topic, Outset::at(it))).collect();
         (self.place, self.stage, self.began_by_reading) = (Some(place), Stage::Live, true);
         self.answer(calls);
         Ok(())
@@ -450,7 +461,10 @@ impl Stream {
                 State::Draining(calls.ask(self.call, purpose, read))
             } else {
                 let subscribe = Command::Subscribe { topic, after: Some(after) };
-                State::Following(calls.ask(self.call, purpose, subscribe))
+                let call = calls.ask(self.call, purpose, subscribe);
+                let outset = self.outsets.iter().filter(|it| it.0 == id);
+                outset.for_each(|it| calls.push(Action::Outset(call, it.1.clone())));
+                State::Following(call)
             };
             if self.awaited.is_some() && leg.currency != Currency::CaughtUp {
                 leg.catch_up(calls, self.demand);

@@ -23,7 +23,7 @@ use ledger::Lane;
 
 use self::errand::{Errand, Task};
 use self::errands::{Errands, Publishers};
-pub use self::history::{Answer, Cut, Memory, Reader, Recall};
+pub use self::history::{Answer, Cut, Memory, Outset, Reader, Recall};
 use self::history::{History, Outlook, Paging};
 use self::publish::{Bundler, Publish};
 use self::quorum::Whom;

@@ -48,6 +48,7 @@ impl Core {
         match action {
             Action::Reply(call, reply) => self.order_on_reply(call, reply),
             Action::Command(call, command) => self.on_command(call, command),
+            Action::Outset(call, outset) => self.streams.set_outset(call, outset),
             Action::Republish { call, record, deadline } => {
                 let (client, mut cx, _) = self.client();
                 client.republish(&mut cx, call, record, deadline);

@@ -4,7 +4,8 @@ use base::{Instant, Message, NodeId, Topic};
 
 use super::Core;
 use crate::api::{Call, Page, Reply, Start};
-use crate::client::{Action, Client, Context, Cut, Reader};
+use crate::chapters::Chapters;
+use crate::client::{Action, Client, Context, Cut, Reader, Recall};
 use crate::machine::{LinkId, Output};
 use crate::streams::Streams;
 use crate::transfer::{Net, Outcome, Ticket};
@@ -18,21 +19,22 @@ impl Core {
         self.client.disregard_line();
     }
 
-    pub(super) fn client(&mut self) -> (&mut Client, Context<'_>, &Streams) {
+    pub(super) fn client(&mut self) -> (&mut Client, Context<'_>, (&Streams, &Chapters)) {
         let informed = self.is_informed();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
         let (id, wall, leases) = (*id, now.wall, &self.chapters);
         let lines = &self.lines;
         let cx = Context { id, wall, informed, net, transfer, identity, keys, lines, leases };
-        (&mut self.client, cx, &self.streams)
+        (&mut self.client, cx, (&self.streams, &self.chapters))
     }
 
     pub(super) fn client_step(&mut self) -> bool {
         let Some(action) = self.client.poll() else {
-            let (client, mut cx, streams) = self.client();
-            return client
-                .step(&mut cx, &|call, key, published| streams.recall(call, key, published));
+            let (client, mut cx, (streams, chapters)) = self.client();
+            let memory = &|call, key, published| streams.recall(call, key, published);
+            let outset = &|call| streams.outset(call).or_else(|| chapters.outset(call)).cloned();
+            return client.step(&mut cx, Recall { memory, outset });
         };
         match action {
             Action::Reply { call, reply } => self.reply(call, reply),

@@ -59,9 +59,7 @@ impl Core {
             return false;
         };
         match action {
-            // Readers have met it, however late it comes here.
-            Action::Append { append, is_settled: true } => self.append_after(None, append),
-            Action::Append { append, .. } => {
+            Action::Append(append) => {
                 let closes = self.keeper.as_ref().and_then(|it| it.closes(append.record.topic()));
                 let note = self.chapters.handle_append(self.now, &append, closes);
                 self.append_after(note, append)

@@ -54,11 +54,7 @@ use crate::wire::frame::KeeperNote;
 
 pub enum Action {
     /// Answered by [`Keeper::handle_appended`].
-    Append {
-        append: Append,
-        /// It is a copy of a message that three keepers have had at close times.
-        is_settled: bool,
-    },
+    Append(Append),
     /// Answered by [`Keeper::handle_answer`].
     Query {
         ticket: u64,
@@ -225,8 +221,8 @@ impl Keeper {
                 return Some(Action::SaveFloors(floors));
             } else if let Some(action) = self.actions.pop_front() {
                 return Some(action);
-            } else if let Some((append, is_settled)) = self.writes.take_append() {
-                return Some(Action::Append { append, is_settled });
+            } else if let Some(append) = self.writes.take_append() {
+                return Some(Action::Append(append));
             } else if let Some(finished) = self.writes.take_finished(now, &self.retention) {
                 self.on_finished(now, finished);
             } else if self.copied > 0 {

@@ -116,7 +116,7 @@ impl Rig {
             let (keeper, log) = &mut self.keepers[at];
             let from = keeper.id;
             match action {
-                Action::Append { append, .. } if at == 0 => self.unsynced.push(append),
+                Action::Append(append) if at == 0 => self.unsynced.push(append),
                 Action::Query { ticket, query } => {
                     keeper.handle_answer(now, ticket, log.query(&query))
                 }

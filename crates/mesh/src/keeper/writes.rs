@@ -46,8 +46,8 @@ pub struct Writes {
     /// The last tick, and until when it is still waking from a long pause.
     ticked: Instant,
     waking: Instant,
-    /// Begun, and not yet handed to the shell. Each says whether it is a copy of what is settled.
-    appends: VecDeque<(Append, bool)>,
+    /// Begun, and not yet handed to the shell.
+    appends: VecDeque<Append>,
     /// Begun, and not yet taken by [`Self::take_finished`].
     writes: VecDeque<Write>,
     unsynced_bytes: usize,
@@ -246,7 +246,7 @@ impl Writes {
         })
     }
 
-    pub fn take_append(&mut self) -> Option<(Append, bool)> {
+    pub fn take_append(&mut self) -> Option<Append> {
         self.appends.pop_front()
     }
 
@@ -295,8 +295,11 @@ impl Writes {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
                 Task::Copy { record, stored_at, occasion: Occasion::Again(came), .. } => {
                     let arrived = self.clock.again(now.instant, came);
-                    let append = Append { record, arrived, stored_at, copy: false };
-                    self.begin(now.instant, (append, false), None);
+                    self.begin(
+                        now.instant,
+                        Append { record, arrived, stored_at, copy: false },
+                        None,
+                    );
                 }
                 Task::Copy { record, age, seen, stored_at, latest, occasion } => {
                     let age = age.saturating_add(now.instant - seen);
@@ -322,9 +325,11 @@ impl Writes {
                     let stored_at =
                         retention.stamp_copy(now, clock, record.sent_at(), stored_at - ahead)
                             + ahead;
-                    let append =
-                        Append { record, arrived, stored_at, copy: occasion != Occasion::Retry };
-                    self.begin(now.instant, (append, occasion == Occasion::Lacking), None);
+                    self.begin(
+                        now.instant,
+                        Append { record, arrived, stored_at, copy: occasion != Occasion::Retry },
+                        None,
+                    );
                 }
             }
         }
@@ -345,14 +350,14 @@ impl Writes {
             let stored_at =
                 bundle.date().map_or(stored_at, |it| it.clamp(record.sent_at(), stored_at));
             let append = Append { record, arrived, stored_at, copy: bundle.is_carried() };
-            self.begin(now.instant, (append, false), Some(count == bundle.len()));
+            self.begin(now.instant, append, Some(count == bundle.len()));
         }
     }
 
-    fn begin(&mut self, since: Instant, (append, is_settled): (Append, bool), last: Option<bool>) {
+    fn begin(&mut self, since: Instant, append: Append, last: Option<bool>) {
         let (record, arrived, ahead) = (append.record.clone(), append.arrived, self.unsynced_bytes);
         self.unsynced_bytes += record.bytes().len();
         self.writes.push_back(Write { record, arrived, last, since, ahead });
-        self.appends.push_back((append, is_settled));
+        self.appends.push_back(append);
     }
 }

@@ -84,6 +84,15 @@ impl Streams {
         self.followers.recall(call, key, published)
     }
 
+    /// Where a subscription began, if it is from now.
+    pub fn outset(&self, call: Call) -> Option<&client::Outset> {
+        self.followers.outset(call)
+    }
+
+    pub fn set_outset(&mut self, call: Call, outset: client::Outset) {
+        self.followers.set_outset(call, outset);
+    }
+
     /// The links to a topic's subscribers, if it is faster than anybody must be allowed to publish.
     /// Publishes come over many links and a subscriber has one, so a topic could outrun them all.
     pub fn pressed_links(&self, now: Instant, topic: TopicId) -> impl Iterator<Item = LinkId> {

@@ -13,9 +13,7 @@
 
 mod ahead;
 mod marks;
-mod outset;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -31,7 +29,6 @@ use super::reading::Finding;
 pub(crate) use ahead::{Ahead, Passed};
 pub(crate) use marks::Panel;
 pub use marks::{Marks, Name};
-pub(crate) use outset::Outset;
 
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
@@ -70,8 +67,6 @@ pub struct Cursor {
     pub(crate) unread_since: Stamp,
     /// When it was last read from a network of three or four stores, until one of five has [vetted](Self::vet) it.
     pub(crate) among_few: Option<Stamp>,
-    /// Where its stream began, if that was from now.
-    pub(crate) outset: Option<Arc<Outset>>,
     /// For a topic with chapters. The other fields, but for `unread_since`, are then about its home alone.
     pub(crate) bookmark: Option<Box<Bookmark>>,
     /// Only from and for the part that keeps senders' order.
@@ -133,7 +128,6 @@ impl Cursor {
             rewind,
             unread_since,
             among_few: None,
-            outset: None,
             bookmark: None,
             ahead: None,
         }
@@ -180,7 +174,6 @@ impl Cursor {
             return Self {
                 unread_since,
                 among_few,
-                outset: self.outset.clone(),
                 ..Self::new(self.topic, through, marks.clone())
             };
         }
@@ -190,7 +183,6 @@ impl Cursor {
             lap,
             marks: self.marks.clone(),
             rewind: self.rewind.clone(),
-            outset: self.outset.clone(),
             bookmark: None,
             ahead: None,
             ..*self
@@ -256,9 +248,7 @@ impl Cursor {
 
     pub(crate) fn encode_place(&self) -> String {
         let all = self.marks.each.iter().chain(self.lap.iter().flat_map(|lap| &lap.marks.each));
-        // Release 0.5.0 skips what follows the last mark's run, and refuses a longer text in any other place.
-        let outset = self.packed_outset().into_iter().flatten();
-        let runs: Runs = all.map(|mark| mark.run).chain(outset).collect();
+        let runs: Runs = all.map(|mark| mark.run).collect();
         let mut bytes = match (self.marks.floor, &self.lap, runs.iter().max()) {
             (None, None, Some(0)) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
@@ -341,9 +331,7 @@ impl Cursor {
             ..Self::new(topic, through, marks)
         };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
-        cursor.marks.each.iter_mut().chain(lap).zip(&runs).for_each(|(mark, run)| mark.run = *run);
-        let rest = runs.get(cursor.marks.len()..).filter(|_| cursor.lap.is_none());
-        cursor.outset = rest.and_then(|it| Some(Outset::unpack(it.try_into().ok()?, &cursor)));
+        cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
         cursor.lap.iter_mut().for_each(|lap| lap.marks.renew());
         cursor.marks.renew();
         Ok(cursor)
@@ -351,7 +339,6 @@ impl Cursor {
 }
 
 type Runs = ArrayVec<u8, { 2 * GROUP }>;
-const _: () = assert!(outset::LEN <= GROUP);
 
 pub(crate) fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
     let hash = blake3::Hasher::new().update(&topic.0).update(body).finalize();

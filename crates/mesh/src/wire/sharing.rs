@@ -110,7 +110,6 @@ impl Cursor {
             && is_simple(other)
             && self.at_end >= other.at_end
             && self.among_few <= other.among_few
-            && other.outset.as_ref().is_none_or(|it| it.marks.oldest() <= self.marks.covered())
             && reach(&self.marks, &other.marks)
             && (other.lone.is_empty() || has_lone())
     }

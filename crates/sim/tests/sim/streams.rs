@@ -8,7 +8,6 @@ mod gaps;
 pub mod joiners;
 mod lateness;
 mod order;
-mod outsets;
 mod paths;
 mod pulse;
 mod quiet;

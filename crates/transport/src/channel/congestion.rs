@@ -28,8 +28,6 @@ pub struct Congestion {
     last_cut: Option<Instant>,
     /// Whether every packet of the last round was late.
     was_late: bool,
-    /// The path's jitter, as it was known when the window was last whole.
-    jitter: Duration,
     pacer: Bucket,
 }
 
@@ -55,7 +53,6 @@ impl Congestion {
             round: Round::new(now),
             last_cut: None,
             was_late: false,
-            jitter: Duration::ZERO,
             pacer: Bucket::default(),
         }
     }
@@ -98,13 +95,6 @@ impl Congestion {
 
     pub fn on_lost(&mut self, bytes: usize) {
         self.round.lost += bytes;
-    }
-
-    /// A quiet link learns of jitter only once it is busy, and has by then been cut for it. Such cuts are undone.
-    pub fn on_jitter(&mut self, jitter: Duration) {
-        if self.size >= INITIAL || jitter > self.jitter * 3 / 2 + QUEUE_ALLOWED {
-            (self.size, self.jitter) = (self.size.max(INITIAL), jitter);
-        }
     }
 
     /// A packet that was `sent` then has taken `trip`, less its waits for a CPU, on a path whose

@@ -482,7 +482,6 @@ impl Channel {
                 node.on_trip(now, voice, trip, shortest, (trip - on_path, jitter));
             }
             let steady = on_path.saturating_sub(2 * jitter);
-            self.congestion.on_jitter(jitter);
             self.congestion.on_trip(now, ack.newest, steady, shortest);
             self.deference.on_trip(steady, shortest, acked);
         }

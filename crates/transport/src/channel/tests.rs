@@ -191,28 +191,6 @@ fn jitter_is_taken_neither_for_a_queue_nor_for_loss() {
     }
 }
 
-#[test]
-fn a_quiet_link_with_jitter_soon_carries_a_page() {
-    let mut times: Vec<_> = (0..100)
-        .map(|seed| {
-            let rng = fastrand::Rng::with_seed(seed);
-            let mut pair = Pair { jitter_us: 150_000, rng, ..Pair::new(|_| false) };
-            for number in 0..20 {
-                pair.send(0, request(), number, 100);
-                pair.run(1000 * MS);
-            }
-            let began = pair.now;
-            (20..220).for_each(|number| pair.send(0, plain(Wait::No), number, 1000));
-            pair.run(30_000 * MS);
-            assert_eq!(pair.ends[1].frames.len(), 220);
-            pair.ends[1].frames[219].1 - began
-        })
-        .collect();
-    times.sort_unstable();
-    eprintln!("{:?}", [10, 50, 90, 99].map(|it| times[it]));
-    assert!(times[90] < 2500 * MS, "{times:?}");
-}
-
 /// The line takes 100 kB a second, and would queue for 10 s.
 #[test]
 fn a_queue_is_seen_through_jitter() {

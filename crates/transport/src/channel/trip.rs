@@ -105,7 +105,7 @@ impl Trip {
 
     /// A packet has taken so much longer than one that the peer sent after it.
     pub fn on_overtaken(&mut self, now: Instant, by: Duration) {
-        self.overtaking.add(now, by.min(MOST_JITTER), 8);
+        self.overtaking.add(now, by.min(MOST_JITTER), 16);
     }
 
     /// How much the path alone adds to some packets' way and not to others'. A queue keeps them in order, so

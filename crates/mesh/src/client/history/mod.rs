@@ -1,11 +1,11 @@
 //! Reading history from a quorum of keepers, in as many rounds as one page takes.
 
 mod cache;
-mod doubtful;
 mod expiry;
 mod late;
 mod merge;
 mod opening;
+mod outset;
 mod paging;
 mod portion;
 mod rounds;
@@ -23,6 +23,7 @@ use store::Direction;
 
 use self::cache::Cache;
 use self::opening::Openings;
+pub use self::outset::Outset;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
 use self::portion::Portion;
@@ -87,8 +88,13 @@ pub enum Memory {
     Retried,
 }
 
-/// Asks the stream that a call reads for about a message that was last published at that time.
-pub type Recall<'a> = &'a dyn Fn(Call, Key, Stamp) -> Memory;
+/// Asks the stream that a call reads for.
+#[derive(Clone, Copy)]
+pub struct Recall<'a> {
+    /// About a message that was last published at that time.
+    pub memory: &'a dyn Fn(Call, Key, Stamp) -> Memory,
+    pub outset: &'a dyn Fn(Call) -> Option<Outset>,
+}
 
 /// What it needs to know of the rest of the node.
 pub struct Outlook<'a> {
@@ -206,7 +212,6 @@ impl History {
 
     fn take_step(&mut self, at: &Outlook, mut paging: Box<Paging>, step: Step) {
         paging.rounds += 1;
-        paging.leave_time();
         let group = &at.directory.group(paging.topic.id().prefix()).keepers;
         let quorum_of = |marks: &Marks| {
             let named: Vec<_> =
@@ -233,9 +238,6 @@ impl History {
                 return self.answer(reader, Ok((paging.into_page(more), cut)));
             }
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
-            Step::Scan if paging.is_worth_giving(at.now.instant) => {
-                return self.give_up(*paging, Refusal::Overloaded);
-            }
             Step::Slices(slices) => {
                 let listed = paging.call().filter(|_| paging.topic.is_part()).zip(paging.listed());
                 self.actions
@@ -330,7 +332,7 @@ impl History {
         result: Result<(), Refusal>,
         given: Recall,
     ) {
-        if result.is_err() {
+        if result.is_err() || paging.call().and_then(given.outset).is_some() {
             return self.take_findings(at, paging, findings, result, given);
         }
         match self.openings.hand_over(at.now.instant, (paging, findings)) {
@@ -345,7 +347,8 @@ impl History {
             paging.opened.clear();
         }
         paging.opened.extend(messages.into_iter().map(|it| (it.key, it)));
-        self.take_findings(at, paging, findings, Ok(()), &|_, _, _| Memory::None);
+        let nothing = Recall { memory: &|_, _, _| Memory::None, outset: &|_| None };
+        self.take_findings(at, paging, findings, Ok(()), nothing);
     }
 
     fn take_findings(
@@ -428,7 +431,8 @@ impl History {
             }
         }
         let stream = paging.reader.stream();
-        let given = |key, at| stream.map_or(Memory::None, |it| given(it, key, at));
+        let outset = stream.or(paging.call()).and_then(given.outset);
+        let given = |key, at| stream.map_or(Memory::None, |it| (given.memory)(it, key, at));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let is_hurried = paging.is_hurried(at.now.instant);
         let may_ask = |id: &NodeId| !is_hurried || findings.iter().any(|it| it.0 == *id);
@@ -462,7 +466,7 @@ impl History {
             if is_unsure && !is_plain { Refusal::Unconfirmed } else { reason }
         };
         let take = |paging: &mut Paging| match paging.judge_expiry(group.len(), &findings) {
-            true => paging.take_scanned(keepers(), &findings, merged, given),
+            true => paging.take_scanned(keepers(), &findings, merged, (given, outset.as_ref())),
             false => Step::Scan,
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {

@@ -7,9 +7,9 @@ use base::{Instant, Key, Map, Message, NodeId, Stamp, Topic};
 use store::Direction;
 
 use super::Reader;
-use super::doubtful::Doubtful;
 use super::late::Late;
 use super::merge::Merged;
+use super::outset::Doubtful;
 use super::slices::Slice;
 use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
 use crate::wire::chapter::Signs;

@@ -6,9 +6,9 @@ use std::time::Duration;
 use base::{Instant, Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
-use super::doubtful::Doubtful;
 use super::late::{Late, is_published_anew, published, stale};
 use super::merge::{Bounds, Entry, Merged};
+use super::outset::{Doubtful, Outset};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
 use super::{Memory, PARTIAL_PATIENCE, Reader, slices};
@@ -52,24 +52,6 @@ impl Paging {
     pub fn is_hurried(&self, now: Instant) -> bool {
         let Reader::User { partial: true, due, .. } = self.reader else { return false };
         due.unwrap_or(self.deadline) - now < DEADLINE / 2
-    }
-
-    /// When the page over chapters is due that it is a part of, if it has messages for that already.
-    fn due_with_messages(&self) -> Option<Instant> {
-        let Reader::User { due, .. } = self.reader else { return None };
-        due.filter(|_| !self.messages.is_empty())
-    }
-
-    /// Whether it is such a part, and should begin no further round. The whole may need other parts yet.
-    pub(super) fn is_worth_giving(&self, now: Instant) -> bool {
-        self.due_with_messages().is_some_and(|due| due - now < DEADLINE / 2)
-    }
-
-    /// Has such a part give its round up in time. A partial one has a shorter patience anyway.
-    pub(super) fn leave_time(&mut self) {
-        if let Some(due) = self.due_with_messages().filter(|_| self.insists()) {
-            self.deadline = self.deadline.min(due - DEADLINE / 4);
-        }
     }
 
     /// Whether it is asking if its reader has had some late messages.
@@ -231,12 +213,11 @@ impl Paging {
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
-        given: impl Fn(Key, Stamp) -> Memory,
+        (given, outset): (impl Fn(Key, Stamp) -> Memory, Option<&Outset>),
     ) -> Step {
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, rewind.key, self.from.marks.clone());
-            let (unread_since, outset) = (self.from.unread_since, self.from.outset.take());
-            self.from = Cursor { unread_since, outset, ..back };
+            self.from = Cursor { unread_since: self.from.unread_since, ..back };
             if rewind.is_to_start {
                 self.from.through = Key::MIN;
             }
@@ -301,7 +282,6 @@ impl Paging {
         };
         round.merged.entries.retain(|entry| !had(entry.0));
         let is_late = |key| key <= through.min(passed) && !had(key) && memory(key) == Memory::None;
-        let outset = self.from.outset.as_deref();
         let may_be_old = |key: &Key| {
             *key <= passed
                 && (outset.is_some_and(|it| *key <= it.through) || memory(*key) == Memory::Retried)
@@ -309,7 +289,7 @@ impl Paging {
         let keys = round.merged.entries.iter().map(|entry| entry.0).filter(may_be_old).collect();
         let sound = group.0.clone();
         let late = Late::new(findings, group, is_late);
-        let Some(doubtful) = Doubtful::among(keys, &self.from, findings) else {
+        let Some(doubtful) = Doubtful::among(keys, (&self.from.marks, outset), findings) else {
             return self.take_located(round, late, &[]);
         };
         let keys: Vec<_> = doubtful.keys.iter().copied().collect();
@@ -329,7 +309,7 @@ impl Paging {
             return Step::Scan;
         }
         let had = |key, published| given(key, published) == Memory::Had;
-        let old = doubtful.into_old((&self.from, had), findings);
+        let old = doubtful.into_old((&self.from.marks, had), findings);
         round.merged.entries.retain(|entry| !old.contains(&entry.0));
         late.leave_out(&old);
         self.take_located(round, late, &[])

@@ -162,6 +162,7 @@ impl Follower {
     /// Takes out what it needs to go on elsewhere. In its backlog, that is as a page comes.
     pub fn hand_over(&mut self) -> Handover {
         let fresh = Handover {
+            outset: self.tally.as_mut().and_then(|it| it.outset.take()),
             awaited: (Some(self.awaited).filter(|it| *it < Instant::MAX))
                 .or(self.confirmation.as_ref().map(|it| it.deadline)),
             ..Handover::new(self.asked, self.call, self.topic.clone(), self.cursor().cloned())

@@ -3,6 +3,7 @@
 use base::{Instant, Refusal, Topic};
 
 use crate::api::{Call, Command};
+use crate::client::Outset;
 use crate::streams::given::Given;
 use crate::wire::cursor::Cursor;
 
@@ -14,6 +15,7 @@ pub struct Handover {
     /// `None` starts from now.
     pub cursor: Option<Cursor>,
     pub given: Given,
+    pub outset: Option<Box<Outset>>,
     /// By when it owes [`Reply::CaughtUp`](crate::Reply::CaughtUp), if it does.
     pub awaited: Option<Instant>,
     pub may_repeat: bool,
@@ -35,6 +37,7 @@ impl Handover {
             asked,
             cursor,
             given,
+            outset: None,
             awaited: None,
             may_repeat,
             is_answered,

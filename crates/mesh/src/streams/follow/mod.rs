@@ -25,7 +25,7 @@ use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
 use super::quiet::Wake;
 use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
-use crate::client::{Answer, Memory, Reader};
+use crate::client::{Answer, Memory, Outset, Reader};
 use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
@@ -124,6 +124,16 @@ impl Followers {
     pub fn recall(&self, call: Call, key: Key, published: Stamp) -> Memory {
         let tally = self.all.get(&call).and_then(|it| it.tally.as_ref());
         tally.map_or(Memory::None, |tally| tally.recall(key, published))
+    }
+
+    pub fn outset(&self, call: Call) -> Option<&Outset> {
+        self.all.get(&call)?.tally.as_ref()?.outset.as_deref()
+    }
+
+    pub fn set_outset(&mut self, call: Call, outset: Outset) {
+        if let Some(tally) = self.all.get_mut(&call).and_then(|it| it.tally.as_mut()) {
+            tally.outset = Some(Box::new(outset));
+        }
     }
 
     /// Where one stands that has read its backlog.

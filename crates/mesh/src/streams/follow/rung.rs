@@ -158,9 +158,8 @@ impl Follower {
     /// Starts just after the latest `page`.
     fn begin(&mut self, cx: &mut Cx, queue: &mut Queue, page: Page) -> Outcome {
         let salt = cx.host.rng().u32(..);
-        let cursor = page.newer.into_outset();
-        self.tally = Some(Tally::resume(cursor.clone(), salt, self.may_repeat));
-        self.answer(cx, cursor);
+        self.tally = Some(Tally::begin_at(page.newer.clone(), salt, self.may_repeat));
+        self.answer(cx, page.newer);
         self.began_by_reading = true;
         if let Stage::Opening { is_rung: true, .. } =
             std::mem::replace(&mut self.stage, Stage::Live)

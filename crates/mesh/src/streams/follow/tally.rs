@@ -13,12 +13,12 @@ use store::{REARRIVAL, is_echo, is_new_try};
 
 use super::suspicion::Lack;
 use crate::api::{Event, Reply};
-use crate::client::{Memory, read_quorum};
+use crate::client::{Memory, Outset, read_quorum};
 use crate::streams::feed::REACH;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, came_by};
-use crate::wire::cursor::{Cursor, Marks, Name, Outset, Panel};
+use crate::wire::cursor::{Cursor, LOOK_BACK, Marks, Name, Panel};
 use crate::wire::frame::{MAX_ARRIVALS, Position, Print, Report, Start};
 
 /// A busy topic's witnesses have reported within this time.
@@ -47,6 +47,9 @@ pub struct Tally {
     /// Everything behind it has been given.
     pub cursor: Cursor,
     had: Recent,
+    pub outset: Option<Box<Outset>>,
+    /// The cursor may take marks from there, since all those keepers are still in the group.
+    has_first_keepers: bool,
     panel: Panel,
     /// Keepers whose marks have been left behind, and how far back and on the reports of each have joined up.
     joining: Vec<(Name, Stamp, Stamp)>,
@@ -61,21 +64,38 @@ pub struct Tally {
 
 impl Tally {
     pub fn resume(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
-        let (panel, joining, given, paged, events, is_too_late) = Default::default();
+        let (outset, panel, joining, given, paged, events, is_too_late) = Default::default();
         let had = Recent::salted(salt);
-        Self { cursor, had, panel, joining, given, may_repeat, paged, events, is_too_late }
+        Self {
+            cursor,
+            had,
+            outset,
+            has_first_keepers: false,
+            panel,
+            joining,
+            given,
+            may_repeat,
+            paged,
+            events,
+            is_too_late,
+        }
     }
 
     /// For one who wants only what comes after `start`.
     pub fn begin(start: &Start, salt: u32, may_repeat: bool) -> Self {
         let marks: Marks = start.reports.iter().map(|report| (report.keeper, report.to)).collect();
         let cursor = Cursor::new(start.topic, start.through, marks);
-        let mut tally =
-            Self::resume(Cursor { at_end: true, ..cursor }.into_outset(), salt, may_repeat);
+        let mut tally = Self::begin_at(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
         tally.had.add_passed(start);
         tally.cursor.lone = tally.had.lone;
         tally
+    }
+
+    /// The same for what comes after the end of history, where `cursor` is.
+    pub fn begin_at(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
+        let outset = Some(Outset::at(&cursor).into());
+        Self { outset, has_first_keepers: true, ..Self::resume(cursor, salt, may_repeat) }
     }
 
     /// The stream lacks nothing now, at `clock` by its source's word. That counts only as far as our
@@ -102,7 +122,7 @@ impl Tally {
     /// `batch` without the messages that only seem new, since a further keeper has them now. If one has
     /// not been given, that leaves a gap, and a sweep [asks the keepers](Outset).
     pub fn screen<'a>(&self, batch: &'a Opened) -> Cow<'a, Opened> {
-        let outset = self.cursor.outset.as_deref();
+        let outset = self.outset.as_deref();
         let listed = |are_published: bool| {
             batch.reports.iter().flat_map(move |report| {
                 let fits =
@@ -143,6 +163,9 @@ impl Tally {
     /// Reports come from this group from now on.
     pub fn regroup(&mut self, group: &Group) {
         self.panel = Panel::of(&group.keepers);
+        let has_left = |name| group.keepers.iter().all(|keeper| Name::from(keeper) != name);
+        let first = self.outset.iter().flat_map(|outset| outset.marks.iter());
+        self.has_first_keepers &= !first.map(|it| it.0).any(has_left);
         self.note_if_among_few();
     }
 
@@ -460,6 +483,20 @@ impl Tally {
         }
         self.had.confirm_all();
         self.cursor = newer;
+        self.keep_outset();
+    }
+
+    /// A page has marks only for the keepers that it read. Any other would be read from some way back,
+    /// and show what came before the stream.
+    fn keep_outset(&mut self) {
+        let Cursor { marks, lap: None, .. } = &mut self.cursor else { return };
+        let first = self.outset.as_ref().map(|it| &it.marks).filter(|_| self.has_first_keepers);
+        let first = first.filter(|first| first.newest() > marks.covered() - LOOK_BACK);
+        for (keeper, mark) in first.into_iter().flat_map(Marks::iter) {
+            if marks.get(keeper).is_none() && (COPIES..GROUP).contains(&marks.len()) {
+                marks.set(keeper, mark);
+            }
+        }
     }
 
     fn admit(&mut self, now: Instant, event: Event) {

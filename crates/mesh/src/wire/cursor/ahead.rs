@@ -169,7 +169,6 @@ impl Cursor {
         self.ahead.take_if(|it| !it.can_be_found());
         let runs = self.ahead.iter_mut().flat_map(|it| &mut it.passed.runs);
         runs.for_each(|run| run.after = Print::default());
-        self.round_outsets();
         self
     }
 }

@@ -247,7 +247,7 @@ impl Marks {
 
     /// Whether `keeper` was read at `arrival`. Its mark also covers what was too old to be read when
     /// it came in.
-    pub(crate) fn have_read(&self, keeper: impl Into<Name>, arrival: Stamp) -> bool {
+    pub(crate) fn have_read(&self, keeper: &NodeId, arrival: Stamp) -> bool {
         let start = |mark: &Mark| mark.unbroken_since().min(self.newest() - LOOK_BACK);
         self.find(keeper.into()).is_some_and(|mark| start(mark) < arrival && arrival <= mark.at)
     }

@@ -8,8 +8,33 @@ use base::{Key, Map, NodeId, Set, Stamp};
 use store::is_echo;
 
 use crate::wire::arrival::Came;
-use crate::wire::cursor::{Cursor, Name, Outset};
+use crate::wire::cursor::{Cursor, Marks, Name};
 use crate::wire::frame::Finding;
+
+/// Where a stream from now began.
+#[derive(Clone)]
+pub struct Outset {
+    /// No earlier message is newer.
+    pub through: Key,
+    pub marks: Marks,
+}
+
+impl Outset {
+    pub fn at(cursor: &Cursor) -> Self {
+        Self { through: cursor.through, marks: cursor.marks.clone() }
+    }
+
+    /// Whether this is the arrival of a publish that came after the stream began, if it has an `outset`.
+    pub fn is_publish_since(outset: Option<&Self>, keeper: Name, arrived: Stamp) -> bool {
+        !is_echo(arrived) && Self::may_be_publish_since(outset, keeper, arrived)
+    }
+
+    /// The same, or an echo, which may hide one.
+    fn may_be_publish_since(outset: Option<&Self>, keeper: Name, arrived: Stamp) -> bool {
+        let began = outset.map(|it| it.marks.get(keeper).unwrap_or(it.marks.oldest()));
+        Came::of(arrived) == Came::Published && Some(arrived) > began
+    }
+}
 
 /// The messages of one round whose arrivals are all doubtful.
 pub struct Doubtful {
@@ -18,17 +43,23 @@ pub struct Doubtful {
     pub scanned: usize,
     /// The echoes that those have listed.
     echoes: Vec<Arrival>,
+    outset: Option<Box<Outset>>,
 }
 
 type Arrival = (Name, Key, Stamp);
 
 impl Doubtful {
-    /// Those of the late `keys` of which `findings` show no publish. The reader is at `cursor`.
-    pub fn among(keys: Set<Key>, cursor: &Cursor, findings: &[(NodeId, Finding)]) -> Option<Self> {
+    /// Those of the late `keys` of which `findings` show no publish. The reader is at `marks`.
+    pub fn among(
+        keys: Set<Key>,
+        (marks, outset): (&Marks, Option<&Outset>),
+        findings: &[(NodeId, Finding)],
+    ) -> Option<Self> {
         let listed = arrivals(findings, |it| &it.late).filter(|it| keys.contains(&it.1));
         let (echoes, others): (Vec<_>, Vec<_>) = listed.partition(|it| is_echo(it.2));
-        let mut doubtful = Self { keys, scanned: findings.len(), echoes };
-        doubtful.clear_published(cursor, &others);
+        let mut doubtful =
+            Self { keys, scanned: findings.len(), echoes, outset: outset.cloned().map(Box::new) };
+        doubtful.clear_published(marks, &others);
         Some(doubtful).filter(|it| !it.keys.is_empty())
     }
 
@@ -37,12 +68,11 @@ impl Doubtful {
     /// An echo stands for the arrival before it, if that is known to be no news. Otherwise it counts as a publish.
     pub fn into_old(
         mut self,
-        (cursor, had): (&Cursor, impl Fn(Key, Stamp) -> bool),
+        (marks, had): (&Marks, impl Fn(Key, Stamp) -> bool),
         located: &[(NodeId, Finding)],
     ) -> Set<Key> {
-        let (marks, outset) = (&cursor.marks, cursor.outset.as_deref());
         let is_no_news = |&(by, key, at): &Arrival| {
-            !Outset::may_be_publish_since(outset, by, at) || had(key, at)
+            !Outset::may_be_publish_since(self.outset.as_deref(), by, at) || had(key, at)
         };
         let unechoed = arrivals(located, |it| &it.unechoed).filter(is_no_news);
         let unechoed: Map<_, _> = unechoed.map(|(by, key, at)| ((by, key), at)).collect();
@@ -52,24 +82,21 @@ impl Doubtful {
         };
         let all: Vec<_> = arrivals(located, |it| &it.late).map(resolve).collect();
         let scanned: Vec<_> = self.echoes.iter().copied().map(resolve).collect();
-        self.clear_published(cursor, &all);
-        self.clear_published(cursor, &scanned);
-        // A keeper that has come since may bring what the stream's first keepers never had, unless it was read then.
-        let may_vouch = |keeper, key, at| {
-            outset.is_none_or(|it| key > it.through || it.marks.get(keeper).is_some())
-                || marks.have_read(keeper, at)
+        self.clear_published(marks, &all);
+        self.clear_published(marks, &scanned);
+        // A keeper that has come since may bring what the stream's first keepers never had.
+        let may_vouch = |keeper, key| {
+            self.outset.as_ref().is_none_or(|it| key > it.through || it.marks.get(keeper).is_some())
         };
         let passed = all.into_iter().filter(|&(by, key, at)| {
-            may_vouch(by, key, at)
-                && Came::of(at) != Came::Backdated
-                && marks.had(by, key).covers(at)
+            may_vouch(by, key) && Came::of(at) != Came::Backdated && marks.had(by, key).covers(at)
         });
         passed.map(|it| it.1).filter(|key| self.keys.contains(key)).collect()
     }
 
-    fn clear_published(&mut self, Cursor { marks, outset, .. }: &Cursor, arrivals: &[Arrival]) {
+    fn clear_published(&mut self, marks: &Marks, arrivals: &[Arrival]) {
         for &(keeper, key, arrived) in arrivals {
-            if Outset::may_be_publish_since(outset.as_deref(), keeper, arrived)
+            if Outset::may_be_publish_since(self.outset.as_deref(), keeper, arrived)
                 && !marks.had(keeper, key).covers(arrived)
             {
                 self.keys.swap_remove(&key);
