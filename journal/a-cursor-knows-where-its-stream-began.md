@@ -61,7 +61,7 @@ Each of the three cases passed five times of five, and a relay of 0.5.0 took all
 | trial | result |
 |---|---|
 | seed 13 | 20 s after its node was short of CPU, a resume is refused at once as `TooHot`. By reading, that is the budget of `errands/restraint.rs`, which the rounds that date old messages may now spend faster. A read that a user waits for should not need that budget. The seeds after 13 were not seen. |
-| one of the chatty seeds 160 to 183 | `HoleInCursor` at 134 s. **It is not known whether that reader was late or has skipped a message.** Find out first. |
+| chatty seed 171 | `HoleInCursor` at 134 s. Its reader of small pages was still within a lap, and each page said `more`. That looks like [the known slow reader](a-stream-remembers-which-try.md#trials), but it was not run on to see the message come. |
 | seed 59, which is expected to fail | It no longer does as expected. It did before the change to the parts' time. |
 
-About 40 tests of the simulator's main suite and 170 of the others were run late or not at all. No other failed.
+A dozen tests of the simulator's main suite, and about a hundred of its others, did not finish. No other failed.
