@@ -14,3 +14,5 @@ Publishing the message with its key would be simpler, but would take a key for e
 **A bug beside it.** Without the fix our first test did not fail by a refusal, but by the messages' order. While a send was publishing its key, a later one could pass it under a key from another node. Later sends now wait for it.
 
 **Tests.** `no_send_is_refused_while_people_leave_…`, `sends_go_through_in_order_…` and `a_send_that_makes_a_key_is_not_passed_…`.
+
+**What is left** is the reader's side, which a model found while it tried this change (`steady_leaves_stop_a_far_reader`). A room places nothing while any key's topic is in its first read, and each move opens another before a far node has read the last. No fix has been tried. A message need wait only for the topics that were open when it came.
