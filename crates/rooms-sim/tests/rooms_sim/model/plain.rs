@@ -57,6 +57,10 @@ pub struct Person {
     pub is_banned: bool,
     pub rank: Rank,
     pub is_timed_out: bool,
+    /// They were made a member by a demotion, which a leave gives up like any role.
+    is_demoted: bool,
+    /// They joined under a ban that an `undo` has brought back, and are in again once that is lifted.
+    has_joined_in_ban: bool,
     /// The room knows that they have been there.
     is_known: bool,
     /// Who gave them their role, who gave that one theirs, and so on.
@@ -96,7 +100,7 @@ impl Person {
     }
 
     fn lose_role(&mut self) {
-        (self.rank, self.patrons) = (0, Vec::new());
+        (self.rank, self.patrons, self.is_demoted) = (0, Vec::new(), false);
     }
 }
 
@@ -140,9 +144,12 @@ impl State {
             it.lose_role();
         }
         match *deed {
-            Deed::Join => (people[by].is_in, people[by].is_known) = (!people[by].is_banned, true),
+            Deed::Join => {
+                let it = &mut people[by];
+                (it.is_in, it.has_joined_in_ban, it.is_known) = (!it.is_banned, it.is_banned, true);
+            }
             Deed::Leave => {
-                people[by].is_in = false;
+                (people[by].is_in, people[by].has_joined_in_ban) = (false, false);
                 // They gave up no role that a removal had taken, though that is void now.
                 (*rank > 0).then(|| people[by].lose_role());
             }
@@ -163,17 +170,22 @@ impl State {
                 let patrons = [&people[by].patrons[..], &[by]].concat();
                 let it = &mut people[who];
                 (it.rank, it.is_banned, it.is_in) = (rank, false, true);
+                it.is_demoted = rank == 0;
                 it.patrons = if rank > 0 { patrons } else { Vec::new() };
             }
             Deed::Remove { who, ban, purge, .. } => {
                 let it = &mut people[who];
                 (it.is_in, it.is_banned) = (false, it.is_banned || ban);
+                it.has_joined_in_ban = false;
                 it.removals.push(at);
                 it.lose_role();
                 self.messages.retain(|it| !(purge && it.by == who));
                 self.messages.iter_mut().for_each(|it| it.in_ban &= it.by != who);
             }
-            Deed::Unban(who) => people[who].is_banned = false,
+            Deed::Unban(who) => {
+                let it = &mut people[who];
+                (it.is_in, it.is_banned) = (it.is_in || it.has_joined_in_ban, false);
+            }
             Deed::Approve(_) => {}
             Deed::Entry(entry) => self.entry = entry,
             Deed::TimeOut(who, is_on) => people[who].is_timed_out = is_on,
@@ -277,7 +289,8 @@ impl History {
             }
             _ => {}
         }
-        let rank = state.people[by].rank;
+        let actor = &state.people[by];
+        let rank = actor.rank.max((deed == Deed::Leave && actor.is_demoted).into());
         self.0.push(Line { by, rank, deed, is_void: false, approves, relieves });
     }
 }
