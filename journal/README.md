@@ -52,6 +52,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Each family has one voice in how late a node thinks it is](one-slow-peer.md)
 - [The handshake finds a link's packet size](a-narrow-loopback.md)
 - [A capped uplink uses no large packets](a-small-uplink-on-loopback.md)
+- [Jitter is no queue](jitter-is-no-queue.md)
 
 ## Overload
 
@@ -451,6 +452,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
 - [The siblings' check refused a right answer](a-check-that-refused-a-right-answer.md)
+- [A community beside a plain model](a-community-beside-a-plain-model.md)
 
 ## Bugs
 
@@ -883,6 +885,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The page hid a refused file](the-page-hid-a-refused-file.md)
 - [One who awaited approval reached all members (W6)](the-silenced-reached-members.md)
 - [Uploads pushed the room off a phone's screen](uploads-pushed-the-room-off-a-phone.md)
+- [A full stream names its cause](a-full-stream-names-its-cause.md)
+- [A newcomer does not wait for the feed](a-newcomer-does-not-wait-for-the-feed.md)
+- [A resume is answered in time](a-resume-is-answered-in-time.md)
+- [An undo with a purge left the messages of one who had left](an-undo-with-a-purge-purged-nothing.md)
 
 ## Tried or weighed, and not kept
 
@@ -897,6 +903,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Syncing the log's end before each answer was built, and taken back](syncing-the-logs-end-before-each-answer.md)
 - [What the users' log cannot mend](what-the-users-log-cannot-mend.md)
 - [A ban lapses while all nodes that have it are off (K19, open)](a-ban-lapses-with-all-who-have-it.md)
+- [A cursor knows where its stream began](a-cursor-knows-where-its-stream-began.md)
 
 ## Measurements and reviews
 

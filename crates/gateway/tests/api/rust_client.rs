@@ -398,6 +398,11 @@ async fn resumes_that_wait_their_turn_do_not_end_the_connection() {
                 let is_held_up = matches!(&event, Event::Notice(Notice::Interrupted(why))
                     if why.message.contains("first page"));
                 assert!(is_held_up, "{event:?}");
+                // The node's refusal follows, and the client then subscribes again by itself.
+                let event = subscription.next_event().await.unwrap();
+                let is_refused = matches!(&event, Event::Notice(Notice::Interrupted(why))
+                    if why.message.contains("no answer came in time"));
+                assert!(is_refused, "{event:?}");
             }
             Err(error) => assert!(matches!(error, Error::Refused(_)), "{error}"),
         }
