@@ -886,7 +886,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One who awaited approval reached all members (W6)](the-silenced-reached-members.md)
 - [Uploads pushed the room off a phone's screen](uploads-pushed-the-room-off-a-phone.md)
 - [A full stream names its cause](a-full-stream-names-its-cause.md)
-- [A newcomer does not wait for the feed](a-newcomer-does-not-wait-for-the-feed.md)
+- [Newcomers beside a feed that is behind](a-newcomer-does-not-wait-for-the-feed.md)
 - [A resume is answered in time](a-resume-is-answered-in-time.md)
 - [An undo with a purge left the messages of one who had left](an-undo-with-a-purge-purged-nothing.md)
 

@@ -34,8 +34,6 @@ use super::{DEADLINE, Service, clock, no_buffers, refused, too_late};
 pub const REQUEST_COST: usize = 512;
 /// Overdue requests are looked for at most this often.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// A fresh subscription waits so long for a feed that is behind.
-const JOINING: Duration = Duration::from_secs(2);
 /// So many pages that are asked for together count as one request.
 const READS_A_REQUEST: usize = 10;
 /// Room kept for outcomes between bursts.
@@ -107,10 +105,6 @@ pub(super) enum Wait {
     },
     /// The start of the subscription with the same number.
     Subscription,
-    /// The same, which is [hurried](Session::hurry) first.
-    Joining,
-    /// The latest page, for the fresh subscription with this number to begin at.
-    Outset(u64),
 }
 
 impl Session {
@@ -377,11 +371,7 @@ impl Session {
             let message = "this user has too many unanswered requests; retry shortly";
             return Err(self.service.shed(Code::Overloaded, message));
         }
-        let deadline = now + if matches!(wait, Wait::Joining) { JOINING } else { DEADLINE };
-        if self.sweep.deadline() > deadline.into() {
-            self.sweep.as_mut().reset(deadline.into());
-        }
-        self.pending.insert(number, Pending { deadline, cost, wait });
+        self.pending.insert(number, Pending { deadline: now + DEADLINE, cost, wait });
         Ok(())
     }
 
@@ -486,7 +476,6 @@ impl Session {
                 page.messages.iter().for_each(|it| shown.note(now, topic.id(), it.key.sent_at));
                 self.ready.push_back((tag, Outcome::Page(topic, page, memory)));
             }
-            Some(Wait::Outset(subscription)) => self.on_outset(subscription, page.newer),
             Some(Wait::Subscription) | None => {
                 self.unwritten.push(memory);
                 self.on_backlog(number, *page);
@@ -512,7 +501,7 @@ impl Session {
                 self.ready.push_back((tag, published(message, &receipt.copies)));
             }
             // Its turn ran out, and the refusal for that is on its way.
-            (Wait::Subscription | Wait::Outset(_), Reply::Page(_)) => {}
+            (Wait::Subscription, Reply::Page(_)) => {}
             (_, reply) => unreachable!("the core answered another command with {reply:?}"),
         }
     }
@@ -524,8 +513,7 @@ impl Session {
                 Some(tag)
             }
             Some(Wait::History { tag, .. }) => Some(tag),
-            Some(Wait::Outset(_)) => None,
-            Some(Wait::Subscription | Wait::Joining) | None => self.end_subscription(number),
+            Some(Wait::Subscription) | None => self.end_subscription(number),
         };
         if let Some(tag) = tag {
             self.refuse(tag, refusal);
@@ -540,10 +528,7 @@ impl Session {
             .iter()
             .filter(|(number, it)| it.deadline <= now && !answered.contains(number));
         for number in overdue.map(|(number, _)| *number).collect::<Vec<_>>() {
-            if let Some(it @ Pending { wait: Wait::Joining, .. }) = self.pending.get_mut(&number) {
-                (it.deadline, it.wait) = (it.deadline - JOINING + DEADLINE, Wait::Subscription);
-                self.hurry(now, number);
-            } else if !self.answer_overdue_resume(number) {
+            if !self.answer_overdue_resume(number) {
                 self.refund(number, true);
                 self.fail(number, too_late());
             }

@@ -13,13 +13,13 @@ use base::{Message, Topic};
 use client::wire::{self, Tag};
 use client::{Code, Refusal, invalid};
 use foldhash::HashMap;
-use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page, Start};
+use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
 use users::Lease;
 
 use super::hub::{Found, Listener, Seeker};
 use super::mailbox::{BITE, Bundle, Delivery, MESSAGE_OVERHEAD, size};
 use super::remembered::{Had, Remembered};
-use super::session::{Outcome, REQUEST_COST, Session, Wait, cursor};
+use super::session::{Outcome, Session, Wait, cursor};
 use super::{clock, refused};
 
 pub const BACKLOG_PAGE: usize = 200;
@@ -187,8 +187,7 @@ impl Session {
         }
         self.user.usage.add_request(MESSAGE_OVERHEAD);
         let call = self.new_call();
-        let wait = if after.is_some() { Wait::Subscription } else { Wait::Joining };
-        self.expect(call.number, now, 0, wait)?;
+        self.expect(call.number, now, 0, Wait::Subscription)?;
         let way = match after {
             Some(cursor) => {
                 self.subscriptions.waiting.push_back(call.number);
@@ -204,33 +203,6 @@ impl Session {
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
-    }
-
-    /// A fresh subscription is owed nothing of what its feed is behind with. So it asks where history ends.
-    pub(super) fn hurry(&mut self, now: Instant, number: u64) {
-        if let Some(Subscription { topic, way: Way::Shared(feed), .. }) =
-            self.subscriptions.all.get(&number)
-            && self.service.hub.is_behind(*feed)
-            && let topic = topic.clone()
-            && let Ok(call) = self.begin(now, REQUEST_COST, Wait::Outset(number))
-        {
-            let (start, limit, max_bytes) = (Start::Latest, 1, usize::MAX);
-            let read = Command::History { topic, start, limit, max_bytes, partial: false };
-            self.outbox.push((call, read));
-        }
-    }
-
-    /// It resumes from there, unless its feed has answered it meanwhile.
-    pub(super) fn on_outset(&mut self, number: u64, cursor: Cursor) {
-        let call = self.line.call(number);
-        if let Some(Subscription { way, .. }) = self.subscriptions.all.get_mut(&number)
-            && let Way::Shared(feed) = *way
-            && self.service.hub.withdraw(feed, call)
-        {
-            *way = Way::Resuming(Resuming::new(cursor.clone()).into());
-            self.subscriptions.waiting.push_back(number);
-            self.announce(number, &cursor);
-        }
     }
 
     /// One that resumes misses nothing however long it waits, and would only lose its turn by asking again.

@@ -47,8 +47,6 @@ pub struct Core {
     pub laps_continued: Option<usize>,
     /// Live messages wait, until the first publish after this is cleared.
     pub streams_lag: bool,
-    /// No stream catches up for a newcomer.
-    pub stays_behind: bool,
     pub allowance: Option<ledger::Allowance>,
     pub straits: std::sync::Arc<base::Straits>,
     /// Publishes that are refused have been sent, and with `true` some keeper holds them.
@@ -208,7 +206,6 @@ impl Core {
                 }
                 Reply::Page(Ok(Page { complete: !self.is_thin, ..page }.into()))
             }
-            Command::CatchUp if self.stays_behind => return,
             Command::CatchUp | Command::ConfirmStart if self.subscribed.contains_key(&call) => {
                 for (topic, text) in std::mem::take(&mut self.undelivered) {
                     self.plant(&IDENTITY, topic, 0, text);

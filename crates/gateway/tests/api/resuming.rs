@@ -189,18 +189,6 @@ async fn each_of_a_crowd_of_resumes_is_answered_within_ten_seconds() {
 }
 
 #[tokio::test]
-async fn a_newcomer_to_a_stream_that_stays_behind_begins_where_history_ends() {
-    let node = Node::start();
-    let mut first = Events::open(node.get("/v1/topics/a/events")).await;
-    publish(&node, 0..3).await;
-    node.core().stays_behind = true;
-    let mut newcomer = Events::open(node.get("/v1/topics/a/events")).await;
-    publish(&node, 3..6).await;
-    expect(&mut first, 0..6).await;
-    expect(&mut newcomer, 3..6).await;
-}
-
-#[tokio::test]
 async fn a_crowd_whose_shared_read_is_incomplete_does_not_try_it_again_one_by_one() {
     let node = Node::start();
     let (after, mut frame) = (newest(&node, "a").await, Vec::new());

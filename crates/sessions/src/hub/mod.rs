@@ -188,27 +188,13 @@ impl Hub {
         }
     }
 
-    /// Whether a newcomer to the feed `number` waits only for what others are owed, and could resume instead.
-    pub fn is_behind(&self, number: u64) -> bool {
-        self.state.lock().feeds.get(&number).is_some_and(|feed| {
-            feed.source == Source::Fresh(Listener::WithCursor)
-                && !feed.listeners.is_empty()
-                && feed.interruption.is_none()
-        })
-    }
-
-    /// Takes a newcomer away from the feed `number`, unless it has been answered. Returns whether it did.
-    pub fn withdraw(&self, number: u64, newcomer: Call) -> bool {
-        let state = &mut *self.state.lock();
-        let was_waiting = state.dismiss(number, newcomer);
-        self.release(state, number, newcomer, |feed| &mut feed.waiting);
-        was_waiting
-    }
-
     /// For one that listens to the feed `number`, or waits for it.
     pub fn leave(&self, number: u64, subscriber: Call) {
         let state = &mut *self.state.lock();
-        state.dismiss(number, subscriber);
+        if let Some(newcomers) = state.feeds.get_mut(&number).and_then(|it| it.newcomers.as_mut()) {
+            newcomers.due.swap_remove(&subscriber);
+            newcomers.later.swap_remove(&subscriber);
+        }
         self.release(state, number, subscriber, |feed| &mut feed.listeners);
         self.release(state, number, subscriber, |feed| &mut feed.waiting);
     }
@@ -363,14 +349,6 @@ impl State {
             unsent,
         };
         (self.next_number, self.feeds.entry(self.next_number).or_insert(feed.into()))
-    }
-
-    /// Returns whether `newcomer` was one of the feed's.
-    fn dismiss(&mut self, number: u64, newcomer: Call) -> bool {
-        let newcomers = self.feeds.get_mut(&number).and_then(|it| it.newcomers.as_deref_mut());
-        newcomers.is_some_and(|Newcomers { due, later }| {
-            due.swap_remove(&newcomer).or_else(|| later.swap_remove(&newcomer)).is_some()
-        })
     }
 
     fn remove(&mut self, number: u64) -> Feed {
