@@ -936,6 +936,7 @@ These describe the commit that they name. [Scale](../docs/scale.md) and [Perform
 - [What is left of the eleven groups of known losses, and fresh seeds](what-is-left-of-the-eleven-groups.md)
 - [Known issues that had no test, and why most stay](known-issues-without-tests.md)
 - [What the libraries and standards really do](reading-the-libraries.md)
+- [What the mends since 0.5.0 cost under faults](what-the-second-mends-cost.md)
 
 ## Superseded
 
