@@ -17,4 +17,7 @@ The host was busy during the third pair: they waited 23 and 222 s for its CPUs. 
 
 One more pair ran side by side on another machine, with 6d0b1eda, before the change for jitter. 0.16% failed with a quorum against 0.5.0's 0.67%, and the delivery p99 was 6 s against 18.
 
+The final build, e96b3548, ran twice beside two runs of 0.5.0, all four at once on one machine. Three of them were over 90% busy, and left some checkpoints unobserved, so they are no fair comparison.
+6.9% and 0.9% failed with a quorum, against 9.0% and 10.9%. Every delivery came, and promise 3 held where it was observed. **1,421 subscriptions were not live** at the start of its overloaded run, against 10 and none for 0.5.0. That is the second such sign, and is untraced.
+
 **Verdict.** No loss and no collapse. The ranges overlap, so a cost is neither shown nor ruled out. The CPU time was above 0.5.0's range. If more runs confirm the failures, try without [the change for jitter](jitter-is-no-queue.md) first.
